@@ -23,5 +23,9 @@ parameter by its neighbours. Nine statements of the comparison with MariaDB diff
 A comparison saw all digits of a quotient, so that `a / b > 0.3333` found 1 / 3. A tester, a model, then showed that `a / b = 2 / 3` was false and `a / b < 2 / 3` deleted the row: a folded constant, a subquery
 and a function still had four digits. Carrying nine through all of them would also make `1 / 3 * 3 = 1` false, as it is in MySQL. Both sides are rounded again (`TestEqualQuotientsAreEqual`).
 
-**Not fixed.** A generated column compares two literals by bytes, and a default in its writer's collation. The first result is replicated and indexed, so it needs a new version of stored expressions. `MATCH` is not sorted by relevance under `DISTINCT` or in boolean mode;
-add `ORDER BY`. The scripts are in `test/knownbugs/testdata/open/sql_results`.
+**Not fixed.** The script is in `test/knownbugs/testdata/open/sql_results`.
+
+- MySQL 8.4 compares a `TIME` with a text as text, unless they are a column and a constant: `TIME(t) > '9:30'` is false for 10:00, where `t > '9:30'` is true. MariaDB and format 4 give true for both.
+  Following MySQL would drop rows from queries that are right today, as following it for `GREATEST` did.
+- `MATCH` is not sorted in boolean mode, for which MySQL's manual promises no order either, nor in a join whose select list hides the column. `CHARSET(GROUP_CONCAT(x'ff'))` names `utf8mb4`; the bytes are right.
+- A last CSV row "Total" is imported as a row. No rule can refuse it: the export of a table that has such a row is the same file, and must load.

@@ -29,33 +29,45 @@ var sessionSettings = map[string]any{
 	"character_set_client":     sql.Collation_Default.CharacterSet().Name(),
 	"character_set_connection": sql.Collation_Default.CharacterSet().Name(),
 	"character_set_results":    sql.Collation_Default.CharacterSet().Name(),
-	"collation_connection":     sql.Collation_Default.Name(),
 	"default_week_format":      0,
 	"div_precision_increment":  4,
 }
 
-// contexts holds idle *sql.Context values, which are costly to make and collect warnings.
-var contexts = sync.Pool{New: func() any {
-	ctx := sql.NewContext(context.Background())
+// contexts and queryRulesContexts hold idle *sql.Context values, which are costly to make and collect warnings.
+var (
+	contexts           = sync.Pool{New: func() any { return newContext(sql.NewBaseSession(), sql.Collation_Default) }}
+	queryRulesContexts = sync.Pool{New: func() any {
+		return newContext(typing.QueryRulesSession{Session: sql.NewBaseSession()}, typing.StoredCollation)
+	}}
+)
+
+func newContext(session sql.Session, collation sql.CollationID) *sql.Context {
+	ctx := sql.NewContext(context.Background(), sql.WithSession(session))
 	for name, setting := range sessionSettings {
 		if err := ctx.SetSessionVariable(ctx, name, setting); err != nil {
 			panic(err)
 		}
 	}
+	if err := ctx.SetSessionVariable(ctx, "collation_connection", collation.Name()); err != nil {
+		panic(err)
+	}
 	return ctx
-}}
+}
 
-func releaseContext(ctx *sql.Context) {
+func (p *Program) acquireContext() *sql.Context { return p.contexts.Get().(*sql.Context) }
+
+func (p *Program) releaseContext(ctx *sql.Context) {
 	if ctx.WarningCount() > 0 {
 		ctx.ClearWarnings()
 	}
 	ctx.Context = context.Background()
-	contexts.Put(ctx)
+	p.contexts.Put(ctx)
 }
 
 // Program is a compiled deterministic expression. It is safe for concurrent use.
 type Program struct {
 	text                  string // with the references named by getInputName
+	contexts              *sync.Pool
 	canDivide             bool
 	namesLegacyCollations bool
 	hasLegacyYears        bool
@@ -87,19 +99,27 @@ var programs = newCache[*Program]()
 
 func getInputName(index int) string { return "input_" + strconv.Itoa(index) }
 
-// Compile compiles a template whose references have inputTypes. resultType is nil for a condition. isLegacy gives version 1
-// to an expression for which HasVersions is true.
-func Compile(template *Template, inputTypes []*value.Type, resultType *value.Type, isLegacy bool) (*Program, error) {
+func newProgram(template *Template, inputTypes []*value.Type, resultType *value.Type, isLegacy bool) *Program {
 	names := make([]string, len(inputTypes))
 	for i := range names {
 		names[i] = getInputName(i)
 	}
-	program := &Program{text: template.Render(names), inputTypes: inputTypes, resultType: resultType, namesLegacyCollations: isLegacy}
-	cacheKey := fmt.Sprintf("%q %q %v %t", program.text, inputTypes, resultType, isLegacy)
+	program := &Program{text: template.Render(names), contexts: &contexts, inputTypes: inputTypes, resultType: resultType, namesLegacyCollations: isLegacy && !template.hasQueryRules}
+	if template.hasQueryRules {
+		program.contexts = &queryRulesContexts
+	}
+	return program
+}
+
+// Compile compiles a template whose references have inputTypes. resultType is nil for a condition. isLegacy gives version 1
+// to an expression for which HasVersions is true.
+func Compile(template *Template, inputTypes []*value.Type, resultType *value.Type, isLegacy bool) (*Program, error) {
+	program := newProgram(template, inputTypes, resultType, isLegacy)
+	cacheKey := fmt.Sprintf("%q %q %v %t %t", program.text, inputTypes, resultType, isLegacy, template.hasQueryRules)
 	if cached, ok := programs.Get(cacheKey); ok {
 		return cached, nil
 	}
-	program.hasLegacyYears = isLegacy && strings.Contains(strings.ToLower(cacheKey), "year") // as an input or a CAST
+	program.hasLegacyYears = program.namesLegacyCollations && strings.Contains(strings.ToLower(cacheKey), "year") // as an input or a CAST
 	program.canDivide = divisionPattern.MatchString(program.text)
 	if err := program.validate(); err != nil {
 		return nil, err
@@ -114,14 +134,14 @@ func (p *Program) validate() (err error) {
 	if err != nil {
 		return err
 	}
-	ctx := contexts.Get().(*sql.Context)
-	defer releaseContext(ctx)
-	return checkTimeConversions(ctx, p.build(ctx), usesDates || p.resultType != nil && types.IsTime(p.resultType.GetSQLType()))
+	ctx := p.acquireContext()
+	defer p.releaseContext(ctx)
+	return checkTimeConversions(ctx, p.build(ctx, nil), usesDates || p.resultType != nil && types.IsTime(p.resultType.GetSQLType()))
 }
 
 // build builds the expression as the generated column of a table of its inputs. It panics if
-// the expression is invalid.
-func (p *Program) build(ctx *sql.Context) sql.Expression {
+// the expression is invalid. visit, which can be nil, receives each part before that is aligned.
+func (p *Program) build(ctx *sql.Context, visit func(*sql.Context, sql.Expression)) sql.Expression {
 	if p.namesLegacyCollations {
 		ctx = typing.WithLegacyCollations(ctx)
 	}
@@ -150,6 +170,9 @@ func (p *Program) build(ctx *sql.Context) sql.Expression {
 	}
 	floatColumns := typing.FloatColumns{GetScale: p.getFloatScale, IsStored: func(*gmsexpression.GetField) bool { return true }}
 	aligned, _, err := transform.Expr(ctx, root, func(ctx *sql.Context, part sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
+		if visit != nil {
+			visit(ctx, part)
+		}
 		part, _, err := typing.Align(ctx, cmp.Or(typing.ApplyFloatScales(ctx, part, floatColumns), part))
 		return part, transform.NewTree, err
 	})
@@ -185,13 +208,13 @@ func (p *Program) takeInstance() *instance {
 // Its result is meaningless if cancellation has ended.
 func (p *Program) evaluate(cancellation context.Context, state *instance, values []value.Value, positions []int) (result any, err error) {
 	defer convertPanic(&err)
-	ctx := contexts.Get().(*sql.Context)
-	defer releaseContext(ctx)
+	ctx := p.acquireContext()
+	defer p.releaseContext(ctx)
 	if ctx.Context = cancellation; p.hasLegacyYears {
 		ctx.Context = typing.WithLegacyYears(cancellation)
 	}
 	if state.root == nil {
-		state.root, state.row = p.build(ctx), make(sql.Row, 1+len(p.inputTypes))
+		state.root, state.row = p.build(ctx, nil), make(sql.Row, 1+len(p.inputTypes))
 	}
 	for i, position := range positions {
 		if state.row[1+i], err = p.inputTypes[i].Decode(values[position]); err != nil {
@@ -245,17 +268,6 @@ func (p *Program) DividesByZero(values []value.Value, positions []int) bool {
 	_, _ = p.evaluate(context.Background(), state, values, positions) // IsSatisfied reports an error
 	return state.hasDividedByZero
 }
-
-// HasVersions reports whether an expression can have had another result in formats 1 to 3: text can name a collation or a
-// character set, or it reads or casts to a YEAR, or an ENUM or SET whose collation has two versions.
-func HasVersions(text string, inputTypes []*value.Type) bool {
-	return versionedSyntaxPattern.MatchString(text) || slices.ContainsFunc(inputTypes, func(inputType *value.Type) bool {
-		sqlType := inputType.GetSQLType()
-		return types.IsYear(sqlType) || (types.IsEnum(sqlType) || types.IsSet(sqlType)) && value.GetCollation(sqlType).IsLegacy
-	})
-}
-
-var versionedSyntaxPattern = regexp.MustCompile(`(?i)\bcollate\b|utf8mb4|(\bas|,)\s*year\s*\)`)
 
 var divisionPattern = regexp.MustCompile(`(?i)[/%]|\b(div|mod)\b`)
 

@@ -26,7 +26,8 @@ type Template struct {
 	// ColumnNames holds the unqualified name of each reference, in order of appearance.
 	ColumnNames []string
 	// fragments holds the text before, between and after the references.
-	fragments []string
+	fragments     []string
+	hasQueryRules bool
 }
 
 // templates maps text to its *Template.

@@ -26,11 +26,13 @@ type Expression struct {
 	Columns []commit.ColumnID `json:",omitempty"`
 	// NamesCurrentCollation is true for version 2 of an expression that has two; see expression.HasVersions. It is false in formats 1 to 3.
 	NamesCurrentCollation bool `json:",omitzero"`
+	// ComparesLikeQuery selects expression.Template.WithQueryRules, if the expression depends on that. It is false in formats 1 to 4.
+	ComparesLikeQuery bool `json:",omitzero"`
 }
 
 // NewExpression returns an expression that is declared now.
 func NewExpression(text string) Expression {
-	return Expression{Text: text, NamesCurrentCollation: text != ""}
+	return Expression{Text: text, NamesCurrentCollation: text != "", ComparesLikeQuery: text != ""}
 }
 
 // IsSet reports whether there is an expression.

@@ -194,6 +194,7 @@ func (t *tableState) bindExpression(e *Expression) error {
 		}
 	}
 	e.Columns, e.NamesCurrentCollation = getColumnIDs(references), e.NamesCurrentCollation && expression.HasVersions(e.Text, inputTypes)
+	e.ComparesLikeQuery = e.ComparesLikeQuery && expression.DependsOnQueryRules(template, inputTypes)
 	return err
 }
 

@@ -23,7 +23,8 @@ func (e Expression) render(getName func(commit.ColumnID) string) Expression {
 
 // getCanonicalText returns text that does not depend on the names of e's columns.
 func (e Expression) getCanonicalText() string {
-	return e.render(func(id commit.ColumnID) string { return fmt.Sprint(id) }).Text + formatFlag(e.NamesCurrentCollation, " VERSION 2")
+	return e.render(func(id commit.ColumnID) string { return fmt.Sprint(id) }).Text + formatFlag(e.NamesCurrentCollation, " VERSION 2") +
+		formatFlag(e.ComparesLikeQuery, " QUERY RULES")
 }
 
 func (e Expression) isEquivalent(other Expression) bool {

@@ -190,6 +190,8 @@ func (e Expression) parse() (*expression.Template, error) {
 	template, err := expression.Parse(e.Text)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %.200s: %w", ErrInvalidExpression, e.Text, err)
+	} else if e.ComparesLikeQuery {
+		return template.WithQueryRules(), nil
 	}
 	return template, nil
 }

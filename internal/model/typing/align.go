@@ -117,7 +117,7 @@ func AlignSortKey(ctx *sql.Context, key sql.Expression) sql.Expression {
 // IsStateless reports whether candidate is one of this package's expressions that depend only on their children.
 func IsStateless(candidate sql.Expression) bool {
 	switch candidate.(type) {
-	case *Conversion, *CoercibleText, *connectionText, *quotation, *OpaqueCondition, *comparedTime, *assignedDate, *assignedText, *assignedFloat, *assignedLabels, *assignedInteger, *searchedOperand, *unroundedValue, *protectedLiteral, *arithmetic, *assignedJSONNumber, *assignedJSONTime, *binaryJSONValue, *cast, *characterSetConversion, *choice, *dateShift,
+	case *Conversion, *CoercibleText, *connectionText, *quotation, *OpaqueCondition, *comparedTime, *assignedDate, *assignedText, *refusedDocument, *assignedFloat, *assignedLabels, *assignedInteger, *searchedOperand, *unroundedValue, *protectedLiteral, *arithmetic, *assignedJSONNumber, *assignedJSONTime, *binaryJSONValue, *cast, *characterSetConversion, *choice, *dateShift,
 		*correctedCall, *JSONParser, *mutatedOperand, *cancellableMatch, *scaledText, *scaledOrder, *StoredExpression, *yearCast, *Variable, *expression.ProcedureParam: // the last is the child of a Variable
 		return true
 	default:

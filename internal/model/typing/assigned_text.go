@@ -31,7 +31,9 @@ func ConvertAssigned(ctx *sql.Context, assigned sql.Expression, columnType sql.T
 	case sourceClass == classBinary && (IsNumeric(columnType) || columnClass.isTemporal()):
 		text := Coerce(ctx, assigned, types.LongText)
 		return cmp.Or(ConvertAssigned(ctx, text, columnType), text)
-	case columnClass == classJSON && (sourceClass.isTemporal() || sourceClass == classLabels):
+	case columnClass == classJSON && (sourceClass.isNumber() || sourceClass.isTemporal()):
+		return &refusedDocument{Conversion{assigned, columnType}}
+	case columnClass == classJSON && sourceClass == classLabels:
 		return CoerceToText(ctx, assigned)
 	case (sourceClass == classText || sourceClass == classJSON && columnClass.isTemporal()) && (columnClass.isTemporal() || types.IsYear(columnType)),
 		sourceClass == classText && columnClass == classLabels:
@@ -45,6 +47,21 @@ func ConvertAssigned(ctx *sql.Context, assigned sql.Expression, columnType sql.T
 }
 
 const maxHexadecimalBytes = 8
+
+// refusedDocument fails unless its value, a number, date or time that is assigned to JSON, is NULL.
+type refusedDocument struct{ Conversion }
+
+func (r *refusedDocument) WithChildren(_ *sql.Context, children ...sql.Expression) (sql.Expression, error) {
+	return &refusedDocument{Conversion{children[0], r.Target}}, nil
+}
+
+func (r *refusedDocument) Eval(ctx *sql.Context, row sql.Row) (any, error) {
+	const errorInvalidJSONText = 3140
+	if assigned, err := r.Expression.Eval(ctx, row); assigned == nil || err != nil {
+		return nil, err
+	}
+	return nil, mysql.NewSQLError(errorInvalidJSONText, "22032", "Invalid JSON text: a value of type %s is no JSON text; write CAST(value AS JSON)", r.Expression.Type(ctx))
+}
 
 // assignedText reads a text that columnType would refuse only for its delimiters or surrounding spaces. It leaves any other to the column.
 type assignedText struct {

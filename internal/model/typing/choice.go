@@ -202,3 +202,13 @@ func newExtremum(sign int) *definition {
 		return result, nil
 	}}
 }
+
+// expandBinaryElement returns ELT(arguments...) of binary strings as a choice. go-mysql-server's result must be UTF-8.
+func expandBinaryElement(ctx *sql.Context, arguments []sql.Expression) sql.Expression {
+	branches := make([]expression.CaseBranch, len(arguments)-1)
+	for i, element := range arguments[1:] {
+		branches[i] = expression.CaseBranch{Cond: expression.NewLiteral(int64(i+1), types.Int64), Value: Coerce(ctx, encodeText(ctx, element), types.LongBlob)}
+	}
+	aligned, _, _ := Align(ctx, expression.NewCase(Coerce(ctx, arguments[0], types.Int64), branches, nil)) // a CASE has no error
+	return aligned
+}

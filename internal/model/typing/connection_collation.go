@@ -34,15 +34,42 @@ func InjectConnectionCollation(operand sqlparser.Expr, id sql.CollationID) sqlpa
 		built := operands[0]
 		if literal, isConstant := built.(*expression.Literal); isLiteral && isConstant {
 			return expression.NewLiteral(literal.Value(), types.CreateLongText(id)), nil
-		} else if !types.IsTextOnly(built.Type(ctx)) || id == sql.Collation_binary {
-			return built, nil
 		}
-		actual, _ := deriveCollation(ctx, built)
-		if expected, _ := deriveCollation(withConnectionCollation(ctx, id), built); actual != expected {
-			return &connectionText{Conversion{built, expected.GetTextType()}, id}, nil
-		}
-		return built, nil
+		return replaceConnectionCollation(ctx, built, id), nil
 	}, operand)
+}
+
+// replaceConnectionCollation returns call as on a connection with the collation id.
+func replaceConnectionCollation(ctx *sql.Context, call sql.Expression, id sql.CollationID) sql.Expression {
+	if !types.IsTextOnly(call.Type(ctx)) || id == sql.Collation_binary {
+		return call
+	}
+	actual, _ := deriveCollation(ctx, call)
+	if expected, _ := deriveCollation(withConnectionCollation(ctx, id), call); actual != expected {
+		return &connectionText{Conversion{call, expected.GetTextType()}, id}
+	}
+	return call
+}
+
+// StoredCollation is that of the literals in a CHECK, generated column or default. As in MySQL, no connection's applies there.
+const StoredCollation = sql.Collation_utf8mb4_0900_ai_ci
+
+// ApplyStoredCollation gives the default declared, which a statement has built and not aligned, StoredCollation in place of the connection's.
+func ApplyStoredCollation(ctx *sql.Context, declared *sql.ColumnDefaultValue) (sql.Expression, transform.TreeIdentity, error) {
+	if declared == nil || declared.IsLiteral() || ctx.GetCollation() == StoredCollation {
+		return declared, transform.SameTree, nil
+	}
+	return transform.Expr(ctx, declared, func(ctx *sql.Context, part sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
+		switch typed := part.(type) {
+		case *expression.Literal:
+			if text, isText := typed.Typ.(sql.StringType); isText && types.IsTextOnly(text) && text.Collation() == ctx.GetCollation() {
+				part = expression.NewLiteral(typed.Value(), types.CreateLongText(StoredCollation))
+			}
+		case sql.FunctionExpression, *expression.Convert, *cast:
+			part = replaceConnectionCollation(ctx, part, StoredCollation)
+		}
+		return part, transform.NewTree, nil
+	})
 }
 
 // connectionText is a call whose result has the collation that it would have on a connection with the collation id.

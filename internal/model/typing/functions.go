@@ -130,6 +130,8 @@ func alignArguments(ctx *sql.Context, call sql.FunctionExpression) sql.Expressio
 			}
 			return argument
 		})
+	case name == "elt" && isInStatement(ctx) && getTextCollation(ctx, defined.parameters, call.Children()) == value.BinaryCollation:
+		return expandBinaryElement(ctx, call.Children())
 	case measurableGeometries[name] != nil && isInStatement(ctx):
 		return checkMeasuredOperands(ctx, call, measurableGeometries[name])
 	case defined == nil:

@@ -20,9 +20,16 @@ type StatementSession interface {
 	IsInStoredExpression() bool
 }
 
+// QueryRulesSession is that of a CHECK or generated column whose operands are aligned as in a statement.
+// A change of what isInStatement selects therefore changes replicated results.
+type QueryRulesSession struct{ sql.Session }
+
 func isInStatement(ctx *sql.Context) bool {
-	_, isStatement := ctx.Session.(StatementSession)
-	return isStatement
+	switch ctx.Session.(type) {
+	case StatementSession, QueryRulesSession:
+		return true
+	}
+	return false
 }
 
 // partialDateFunctions lists the functions whose result in MariaDB is not NULL for a partial date as the first argument.
@@ -31,7 +38,7 @@ var partialDateFunctions = strings.Fields("year month day quarter monthname last
 
 // checkWholeDate refuses a partial date in a StatementSession. The zero date is not partial.
 func (f dateFields) checkWholeDate(ctx *sql.Context) error {
-	if isInStatement(ctx) && min(f.month, f.day) == 0 && max(f.year, f.month, f.day) > 0 &&
+	if _, isStatement := ctx.Session.(StatementSession); isStatement && min(f.month, f.day) == 0 && max(f.year, f.month, f.day) > 0 &&
 		ctx.Value(storedExpressionKey{}) == nil {
 		return ErrPartialDate
 	}

@@ -7,10 +7,12 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/plan"
+	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/vitess/go/mysql"
 
 	"meshdb/internal/model/expression"
 	"meshdb/internal/model/schema"
+	"meshdb/internal/model/typing"
 	"meshdb/internal/model/value"
 )
 
@@ -165,7 +167,7 @@ func (a alteration) computeFill(definition schema.ColumnDefinition, declared *sq
 	case declared == nil || declared.Literal:
 		return nil, nil
 	case strings.HasPrefix(definition.Default.Text, "CURRENT_TIMESTAMP") || isConstant(definition):
-		evaluated, err := declared.Eval(a.ctx, nil)
+		evaluated, err := evaluateConstantDefault(a.ctx, declared)
 		if err != nil {
 			return nil, err
 		}
@@ -175,6 +177,23 @@ func (a alteration) computeFill(definition schema.ColumnDefinition, declared *sq
 		return nil, a.requireEmpty("adding a column whose default differs between rows",
 			"add it without the default, UPDATE the rows, then ALTER COLUMN ... SET DEFAULT")
 	}
+}
+
+// evaluateConstantDefault returns the value that an INSERT would get from declared, which is not aligned.
+func evaluateConstantDefault(ctx *sql.Context, declared *sql.ColumnDefaultValue) (any, error) {
+	aligned, _, err := typing.ApplyStoredCollation(ctx, declared)
+	if err == nil {
+		aligned, _, err = transform.Expr(ctx, aligned, func(ctx *sql.Context, part sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
+			if wrapper, isWrapper := part.(*declaredExpression); isWrapper { // it would hide the digits of a quotient
+				return wrapper.Expression, transform.NewTree, nil
+			}
+			return typing.Align(ctx, part)
+		})
+	}
+	if err != nil {
+		return nil, err
+	}
+	return aligned.Eval(ctx, nil)
 }
 
 func isConstant(definition schema.ColumnDefinition) bool {

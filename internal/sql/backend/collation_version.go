@@ -44,17 +44,24 @@ func applyCollationOption(column *schema.ColumnDefinition) {
 // defaults in which a collation has version 1.
 const legacyExpressionsOption = legacyCollationOption + "&"
 
+// binaryLiteralsPrefix precedes the kind of an expression that lacks only schema.Expression.ComparesLikeQuery.
+const binaryLiteralsPrefix = "binary_"
+
 func formatTableComment(table *schema.Table) string {
 	names := url.Values{}
 	addIfLegacy := func(kind, name string, stored schema.Expression) {
 		var inputTypes []*value.Type
-		for _, column := range table.Columns {
-			if slices.Contains(stored.Columns, column.ID) {
-				inputTypes = append(inputTypes, column.Type)
+		for _, id := range stored.Columns {
+			if position := table.GetPosition(id); position >= 0 {
+				inputTypes = append(inputTypes, table.Columns[position].Type)
 			}
 		}
 		if !stored.NamesCurrentCollation && expression.HasVersions(stored.Text, inputTypes) {
 			names.Add(kind, name)
+		} else if stored.IsSet() && !stored.ComparesLikeQuery {
+			if template, err := expression.Parse(stored.Text); err == nil && expression.DependsOnQueryRules(template, inputTypes) {
+				names.Add(binaryLiteralsPrefix+kind, name)
+			}
 		}
 	}
 	for _, column := range table.Columns {
@@ -96,6 +103,7 @@ func applyExpressionsOption(table *schema.TableDefinition) {
 	table.Comment, table.IsLocal = cutLocalOption(table.Comment)
 	setVersion := func(kind, name string, declared *schema.Expression) {
 		declared.NamesCurrentCollation = declared.NamesCurrentCollation && !slices.Contains(names[kind], name)
+		declared.ComparesLikeQuery = declared.ComparesLikeQuery && declared.NamesCurrentCollation && !slices.Contains(names[binaryLiteralsPrefix+kind], name)
 	}
 	for index, column := range table.Columns {
 		setVersion("generated", column.Name, &table.Columns[index].Generated)

@@ -75,7 +75,7 @@ func orderByRelevance(statement sqlparser.Statement) {
 	ordered, _ := statement.(*sqlparser.Select)
 	typing.RewriteSyntax(statement, func(node any) any {
 		query, isSelect := node.(*sqlparser.Select)
-		if !isSelect || query != ordered && query.Limit == nil || query.Where == nil || len(query.OrderBy) > 0 || query.QueryOpts.Distinct {
+		if !isSelect || query != ordered && query.Limit == nil || query.Where == nil || len(query.OrderBy) > 0 {
 			return node
 		}
 		if match := findRequiredMatch(query.Where.Expr); match != nil && len(query.GroupBy) == 0 && query.Having == nil && !hasAggregate(query) {

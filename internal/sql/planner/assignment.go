@@ -195,11 +195,15 @@ func convertSourceColumns(ctx *sql.Context, insert *plan.InsertInto, project *pl
 	projections, identity := slices.Clone(project.Projections), transform.SameTree
 	for position, projection := range projections {
 		if declared, isDefault := projection.(*sql.ColumnDefaultValue); isDefault && !declared.IsLiteral() { // added after alignOperands
-			aligned, defaultIdentity, err := transform.Expr(ctx, declared, alignDefault)
+			collated, collationIdentity, err := typing.ApplyStoredCollation(ctx, declared)
 			if err != nil {
 				return nil, identity, err
 			}
-			projections[position], identity = aligned, identity && defaultIdentity
+			aligned, defaultIdentity, err := transform.Expr(ctx, collated, alignDefault)
+			if err != nil {
+				return nil, identity, err
+			}
+			projections[position], identity = aligned, identity && collationIdentity && defaultIdentity
 		}
 		if implicit := getImplicitDefault(ctx, projection, insert.Destination.Schema(ctx)[position]); implicit != nil {
 			projections[position], identity = implicit, transform.NewTree

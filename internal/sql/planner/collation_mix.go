@@ -3,12 +3,10 @@ package planner
 import (
 	"errors"
 	"slices"
-	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/analyzer"
 	"github.com/dolthub/go-mysql-server/sql/expression"
-	"github.com/dolthub/go-mysql-server/sql/expression/function"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/transform"
 
@@ -16,10 +14,6 @@ import (
 	"meshdb/internal/sql/backend"
 	"meshdb/internal/sql/binder"
 )
-
-// comparingFunctions compare their text arguments with each other.
-var comparingFunctions = strings.Fields(`find_in_set instr locate regexp_instr regexp_like regexp_replace regexp_substr replace
-	substring_index trim`)
 
 // checkCollations is checkCollationMix for a query.
 func (a aligner) checkCollations(ctx *sql.Context, candidate sql.Expression) error {
@@ -49,29 +43,9 @@ func checkCollationMix(ctx *sql.Context, candidate sql.Expression, isIgnored fun
 	if err := typing.CheckBitOperands(ctx, candidate); err != nil {
 		return err
 	}
-	var operands []sql.Expression
-	switch typed := candidate.(type) {
-	case expression.Comparer, *expression.Between, *expression.Like, *plan.InSubquery, *function.StrCmp, *function.Field, *function.NullIf:
-		operands = candidate.Children()
-	case *expression.Case:
-		if typed.Expr != nil {
-			operands = []sql.Expression{typed.Expr}
-			for _, branch := range typed.Branches {
-				operands = append(operands, branch.Cond)
-			}
-		}
-	case sql.FunctionExpression:
-		if name := strings.ToLower(typed.FunctionName()); name == "greatest" || name == "least" { // a number makes them compare numbers
-			operands = candidate.Children()
-		} else if slices.Contains(comparingFunctions, name) {
-			operands = slices.DeleteFunc(slices.Clone(candidate.Children()), func(operand sql.Expression) bool { return typing.IsNumeric(operand.Type(ctx)) })
-		}
-	}
+	operands := typing.ListComparedOperands(ctx, candidate)
 	if len(operands) == 0 {
 		return nil
-	}
-	if list, isList := operands[len(operands)-1].(expression.Tuple); isList {
-		operands = slices.Concat(operands[:1], list)
 	}
 	return typing.CheckCollations(ctx, operands, isIgnored)
 }
@@ -97,6 +71,23 @@ func checkDeclaredCollations(ctx *sql.Context, root sql.Node) (err error) {
 		return err == nil
 	})
 	return err
+}
+
+// collateDefaults makes the defaults that node assigns independent of the connection's collation.
+func collateDefaults(ctx *sql.Context, node sql.Node) (sql.Node, error) {
+	switch node.(type) {
+	case *plan.Project, *plan.Values, *plan.UpdateSource, *plan.InsertInto:
+		if ctx.GetCollation() != typing.StoredCollation {
+			collated, _, err := transform.OneNodeExpressions(ctx, node, func(ctx *sql.Context, part sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
+				if declared, isDefault := part.(*sql.ColumnDefaultValue); isDefault {
+					return typing.ApplyStoredCollation(ctx, declared)
+				}
+				return part, transform.SameTree, nil
+			})
+			return collated, err
+		}
+	}
+	return node, nil
 }
 
 // alignAssignments aligns the expressions of node. They include a table's generated columns, in which an illegal mix of

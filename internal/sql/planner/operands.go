@@ -61,6 +61,10 @@ func (a aligner) alignNodes(ctx *sql.Context, root sql.Node) (sql.Node, transfor
 		if err := normalizeLimitValues(node); err != nil {
 			return nil, transform.SameTree, err
 		}
+		node, err := collateDefaults(ctx, node)
+		if err != nil {
+			return nil, transform.SameTree, err
+		}
 		if table, isTable := node.(plan.TableIdNode); isTable {
 			a.recordFloatScales(ctx, table)
 		}
