@@ -42,15 +42,51 @@ Then 10 of 3,000 further stores failed, from seed 36,001, and two of the earlier
 
 In 11213 no value was lost unseen: the row existed twice, and each resolution deleted one. It now takes another course, because the twin is in a conflict.
 
+Those rules left 10 failures in 3,000 stores from seed 39,001, and 16 from seed 50,001. With the rules for those, 11 failed from seed 53,001.
+
+| Stores | Fault | Rule now |
+|---|---|---|
+| 50201, 50355, 51193 | A move arrived after an equal one, whose row had got another key since. No conflict opened. | A key update names the arrivals that its author saw, and competes with any other. |
+| 51645 | Two commits each superseded one of the two versions of format 3 that hid a key's earlier rows, and each relied on the other version. Two rows left their conflict. | The marker covers all earlier rows. |
+| 51647, 52589 | A commit repeated the record of a move and inserted another row under its destination, as saving a list does. That row passed for the moved one, and was hidden. | An insert of format 4 or later is no arrival. This changes the frozen reader, for such commits only. |
+| 51647 | `separate` under the old key ended the suppression, and discarded the moved row, which its conflict had not listed. | The row keeps a `delete` conflict, unless one of its own or of the old key is resolved. |
+| 52505 | The revert of a move returned a row whose copy had been replaced. The key's next row hid the copy's conflict. | The returned row gets a pending deletion. |
+| 40104 | The revert of a move discarded the values that a `restore` had written to its deleted copy. | They stay in the conflict. |
+| 39577, 55141 | `restore` showed a row twice: the original under an updated key, or the copy after the revert of its move. A deletion of one left the other. | The restored one is in a `delete` conflict. |
+| 50124 | `restore` of a row that had moved and returned omitted its children, because their deletion named its first generation. | That deletion is among its causes. |
+| 53730, 55761 | A merge removed the children of a row that stayed: it had deleted a copy whose move was reverted, or an arrival that had collided. | The children's deletions are withheld. |
+| 54401 | A branch's insert superseded the only trace of a moved row's deletion, which format 3 had put on the key's next row. | The merge leaves it. |
+| 50074, after the upgrade | A revert had removed the record of a move and left its copy. A branch's deletion of the original then left that copy shown. | The merge also looks for the move in the row's history. |
+| 52966 | `keep` of a `unique` conflict panicked, if no live version of the row had the key's latest record. | It claims the birth key. |
+
+### A general refusal does not help
+
+Single rules converge slowly, so one that fails closed was built: a revert or merge was refused if it touched a record with competing moves or a suppressed row. Of the 14 stores from the seeds 50,001 and 53,001
+that still failed, it removed two, 51488 and 55315, whose values a conflict holds anyway. It refused a request in 32 of 200 stores. Most remaining failures come from a commit that arrives after the request, or whose loss precedes the upgrade.
+For that reason no check was built that a request keeps the values of open conflicts: of the stores that were read, it could have refused only 40104 and 51647.
+
 ## What remains
 
-With all those rules, 10 of 3,000 further stores from seed 39,001 fail when they are continued, and none shows other tables after the upgrade. So the goal of no silent loss is not met.
-39352 and 40104 lose a write in a revert, 39577 returns a deleted row, and in 39471 a row has a reference that the oracle attributes to nobody. Those four are not traced to a cause, nor are
-three displaced edits, two inexact undos and one incomplete separation. These of the earlier stores still fail:
+So the goal of no silent loss is not met. In these stores no conflict tells of the result:
 
 | Stores | Reading | Why it has no rule |
 |---|---|---|
-| 30527, 33231, 38257 | A move arrives after an equal one, whose row somebody has given another key since. It opens no conflict. | The later author had seen that key, and no value is lost. The late move wrote no key version to compete with. |
+| 50074, 39471 | The commits of format 3 show a deleted row once they meet: after a concurrent `restore`, or after two equal moves. In 39471 the conflict of the old key stays open. | Every commit involved is of format 3, and a store that already has them all must show the same after its upgrade. |
+| 51179, 54778 | A merge of format 3 omitted a row that its branch had inserted and deleted. `keep` of the parent does not return it, or a restored branch inserts it again. | No node ever had a trace of the row. |
+| 51322 | A refresh of format 3 lost a branch's deletion of a swapped row. The merge deletes its child. | The branch holds only the child's deletion, which equals a direct one. |
+| 52918, 55208 | `restore` kept a row without writing to it, and a concurrent `delete` of its conflict removes it. | The author of that `delete` had listed the row's values. In 52918 format 3 wrote the `restore`. |
+| 53463 | Competing moves left a row under two keys, and a resolution kept both. A concurrent key update changes one. | The resolution has made them two rows. |
+
+In these a conflict is open, or holds the values:
+
+| Stores | Reading | Why it has no rule |
+|---|---|---|
+| 30527 | A merge of format 3 delivers a move after an equal one, whose row somebody has given another key since. Only its values are in a conflict. | It wrote no live version to compete with. |
+| 54861, 55918 | A move or its revert left both rows shown, and the copy is deleted with its children. The row's `delete` conflict does not hold those. | The deletion cannot know of the other row, or arrives later. |
+| 39352, 40609, 41010, 41355, 41701, 51488, 52490, 53398 | A deletion, revert or merge hides a row that was shown. In 39352 that was another row's deletion, which repeated the record of a withheld revert. | A `delete` conflict holds the values. |
+| 39105, 55315 | The revert of a revert or resolution leaves another state than before. The rows that differ are in conflicts; 39105 lacks one hidden value. | Not traced further. |
+| 52222 | A merge shows a copy that was suppressed on its branch, under the parent that the branch gave it. Both keys have conflicts. | The oracle had never seen that reference. |
+| 41835 | `separate` of one of two inserts of format 3 from a later insert moves both. | They have no tags. |
 | 34572 | A key update of the key's next row takes the conflict of two competing moves to its new key. | The conflict is open, where the oracle does not look for it. |
 | 35760 | A child is shown under another patient. | Format 3 had given it that parent before the upgrade, by an acceptance that does not say what it covers. |
 | 33589 | Two rows that a resolution kept are missing. | The same node deleted them with SQL afterwards. The oracle's reason was not traced. |
@@ -62,6 +98,8 @@ parent. That conflict is right, and format 3 missed it. In 32605 one closes, bec
 because a key update now competes with each concurrent insert that it had not seen.
 
 **Cost.** A merge or revert that deletes a row which has moved away scans that table once. A merge into a store that is older than format 4 reads the parent of each child
-that it writes. The rules for 5263, 31404, 32885 and 10702 can open a conflict that format 4 would not need.
+that it writes. The rules for 5263, 31404, 32885, 10702, 50201, 52505, 39577, 55141 and 54401 can open a conflict that format 4 would not need. A key update of a row that format 3 had moved has one more mark.
+A store of format 4 that hid a row as in 51647 shows it after the upgrade.
 
-**Tests.** `TestSavedStoreRegressions`; the scripts `upgrade_merges_work_on_rows_that_format_3_moved` and `restore_duplicates_patient_that_format_3_renumbered`.
+**Tests.** `TestSavedStoreRegressions`; `TestConcurrentCommitsKeepEarlierRowsInConflict`; the scripts `upgrade_merges_work_on_rows_that_format_3_moved`, `restore_duplicates_patient_that_format_3_renumbered`,
+`key_update_hides_equal_move_of_format_3`, `insert_passes_for_move_of_format_3`, `separation_discards_row_that_format_3_moved` and `revert_of_format_3_move_returns_deleted_copy`.

@@ -127,5 +127,22 @@ func (p *Plan) contestCopies(ctx context.Context) (err error) {
 			}
 		}
 	}
+	return cmp.Or(err, p.contestReturnedOriginals())
+}
+
+// contestReturnedOriginals gives a pending deletion to each row that the revert of a move returns, if its copy was deleted and can have no conflict.
+func (p *Plan) contestReturnedOriginals() (err error) {
+	isDeleted := map[parentName]bool{}
+	for _, copied := range p.selectRows(func(row *plannedRow) bool { return len(row.deletedCopySources) > 0 }) {
+		for _, name := range copied.getRow().deletedCopySources {
+			isDeleted[parentName{table: copied.record.table.ID, identity: name}] = true
+		}
+	}
+	for _, original := range p.selectRows(func(row *plannedRow) bool {
+		return len(isDeleted) > 0 && row.isLive && !row.wasLive &&
+			isDeleted[parentName{table: row.record.table.ID, identity: merge.GetDefaultIdentity(row.record.Key, row.generation)}]
+	}) {
+		err = cmp.Or(err, p.constrainRow(original, func(constraint *merge.RowConstraint) { constraint.OriginalDeletions = []causal.Dot{{}} }))
+	}
 	return err
 }

@@ -65,6 +65,8 @@ type plannedRow struct {
 	original parentName
 	// isMoved is the result of merge.Planner.MovesRow for such a row.
 	isMoved bool
+	// deletedCopySources is that of merge.RowOutcome.
+	deletedCopySources []uint32
 	// doubtedSubjects is the result of listDoubtedSubjects.
 	doubtedSubjects []uint32
 	keyClaim
@@ -143,7 +145,7 @@ func (p *recordPlanner) addRow(drafted draftedRow) (err error) {
 	row := plannedRow{
 		rowHandle: drafted.rowHandle, wasLive: drafted.before.IsShown(), isLive: drafted.after.IsShown(), keyClaim: findKeyClaim(drafted),
 		isWithheld: drafted.IsWithheld, isPrivate: drafted.IsPrivate, writesNull: len(drafted.Nulls) > 0, causes: drafted.Causes,
-		hasMovedAway: drafted.HasMovedAway,
+		hasMovedAway: drafted.HasMovedAway, deletedCopySources: drafted.DeletedCopySources,
 	}
 	if row.isLive && len(p.table.ForeignKeys) > 0 {
 		if row.parents, err = p.listNeededParents(drafted); err == nil {

@@ -96,8 +96,10 @@ func (p *recordPlanner) listNames(row draftedRow) ([]parentName, error) {
 		return nil, nil
 	}
 	names := []parentName{{table: p.table.ID, identity: last.GetIdentity(row.record.Key)}}
-	if row.MovedIdentity != 0 {
+	if row.MovedIdentity != 0 && row.HasMovedAway {
 		names[0].identity = row.MovedIdentity
+	} else if row.MovedIdentity != 0 && row.MovedIdentity != names[0].identity {
+		names = append(names, parentName{table: p.table.ID, identity: row.MovedIdentity})
 	}
 	states := []*merge.Row{row.before, last}
 	if last.HasKeyVersion() && !value.IsNullKey(row.record.Key) { // the children of a dropped foreign key have not followed the key

@@ -34,10 +34,13 @@ func (r restorer) RestoreRow(deleted *cascade.DeletedRow) ([]*merge.Row, error) 
 	} else if row.selectDraft().GetRow().IsVacated() && (isNamed || deleted.IsMissingParent) {
 		return nil, row.refuse(vacatedRowProblem)
 	}
-	if deleted.IsMissingParent && !isNamed {
+	if deleted.IsMissingParent && !isNamed || row.stored.HasKeyVersion() {
 		if err := r.contestMovedParent(row); err != nil {
 			return nil, err
 		}
+	}
+	if row.stored.IsRevertedCopy() && row.selectDraft().GetRow().IsShown() {
+		row.selectDraft().ContestReturnedOriginal()
 	}
 	restored := row.selectDraft().GetRecord().SelectRow(row.id.Generation) // without its strays
 	if deleted.Tombstone.HasIndistinctInserts() {

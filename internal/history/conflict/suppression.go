@@ -196,7 +196,9 @@ func (r *resolution) settleSuppressedRow(table *schema.Table, id merge.RowID, so
 	if r.request.Action != ActionRestore {
 		// A SQL deletion leaves undecided the further rows that this key suppresses, and an earlier row that a resolution kept.
 		// The conflict has listed neither.
-		if len(row.stored.ListSuppressingVersions()) > 0 || row.stored.HasDisplacedAffirmation() {
+		if sourceKey != nil && !r.isSuppressionListed(row, sourceKey) {
+			row.selectDraft().DeleteIntoConflict()
+		} else if len(row.stored.ListSuppressingVersions()) > 0 || row.stored.HasDisplacedAffirmation() {
 			row.selectDraft().Remove()
 		} else {
 			row.deleteSuppressed()
@@ -211,6 +213,14 @@ func (r *resolution) settleSuppressedRow(table *schema.Table, id merge.RowID, so
 		r.restoration.AddParent(key, cascade.EncodeReference(key, values), row.id)
 	}
 	return err
+}
+
+// isSuppressionListed reports whether the resolved conflicts include a delete conflict of row, or of the record at sourceKey that suppresses it.
+func (r *resolution) isSuppressionListed(row *draftRow, sourceKey []byte) bool {
+	isSelected := func(loaded *draftRow) bool {
+		return r.selectedIDs[loaded.getConflictID(merge.Conflict{Kind: merge.ConflictDelete})]
+	}
+	return isSelected(row) || slices.ContainsFunc(r.records[derive.RowID{Table: row.table.ID, Key: string(sourceKey)}].rows, isSelected)
 }
 
 // deleteSuppressed deletes the row with the values that its delete conflict lists. Those of its schema conflicts stay.

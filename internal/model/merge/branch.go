@@ -15,7 +15,7 @@ func (p *Planner) MergeBranch(change *BranchChange) {
 	}
 	p.beginStep()
 	p.getRelation = func(version *Version) relation {
-		if p.outlastsLegacyInsert(version, change.After) {
+		if p.outlastsLegacyInsert(version, change.After) || p.isDisplacedDeletion(version, change.State) {
 			return relationKnown
 		}
 		return change.relate(version)
@@ -130,6 +130,7 @@ func (p *Planner) mergeDeletedRow(change *branchRow) {
 	last, constraint, outcome := change.readLastValues(p.generation), p.getConstraint(), p.getOutcome()
 	for _, deletion := range change.deletions {
 		outcome.Causes = append(outcome.Causes, deletion.GetOrigin())
+		p.recordMovedIdentity(&deletion)
 	}
 	outcome.LastValues = last.Versions
 	outcome.IsPrivate = last.findLiveVersion() != nil && change.State.IsPrivate(last.findLiveVersion().GetOrigin()) &&
@@ -162,7 +163,9 @@ func (p *Planner) mergeDeletedRow(change *branchRow) {
 			p.withholdDeletion(deletion)
 		}
 	default:
-		if !constraint.WithholdsDeletion { // or else another deletion hides the row, and its conflict keeps the values
+		outcome.HasMovedAway = !outcome.IsPrivate && p.hadMovedAway()
+		outcome.IsWithheld = outcome.IsWithheld || p.before.IsRevertedCopy() // the original keeps the children
+		if !constraint.WithholdsDeletion {                                   // or else another deletion hides the row, and its conflict keeps the values
 			p.removeContent()
 			for _, column := range listTermColumns(p.table) {
 				p.removeTerms(column, decodeTerms(change.superseded.GetTerms(column)))

@@ -143,3 +143,9 @@ func (p *Planner) outlastsLegacyInsert(version *Version, onBranch *Record) bool 
 	return version.Priority == commit.Pending && !isColumn(version.Column) && version.IsDeletion() &&
 		onBranch.getLegacyGeneration() > p.generation && p.before.HasCompetingMoves()
 }
+
+// isDisplacedDeletion reports whether version is a deletion that a merge of format 3 put on the key's next row, and that the branch lacks. It is
+// the only trace of the moved row's deletion, whatever the branch has written to that key since.
+func (p *Planner) isDisplacedDeletion(version *Version, state *BranchState) bool {
+	return version.hidesEarlierRows() && version.Generation == p.generation && p.isPendingDeletionOfEarlierRow(version) && !state.Held.Covers(version.Dot)
+}

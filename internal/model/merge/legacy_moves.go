@@ -15,6 +15,7 @@ func (v *Version) readMove() *legacymove.Version {
 	return &legacymove.Version{
 		Dot: v.Dot, Origin: v.Origin, Kind: v.Kind, Priority: v.Priority, Generation: v.Generation,
 		Marks: v.Marks.GetList(), Record: legacymove.ReadRecord(v.Value), IsDeletion: v.IsDeletion(), IsExact: v.HasFlag(flagExact),
+		IsLaterInsert: v.HasFlag(FlagTagged) || v.HasFlag(flagExact) && v.Kind == commit.KindWrite && v.Origin.IsZero(),
 	}
 }
 
@@ -153,11 +154,27 @@ func (r *Record) hasRowWithCompetingMoves() bool {
 	return false
 }
 
-// hasDeletedArrival is HasDeletedCopy for the revert of a move. It also counts a pending deletion, and one that arrived after a resolution.
-func (r *Row) hasDeletedArrival() bool {
+// IsRevertedCopy reports whether the revert of a move has deleted the row, its arrival, and so has returned the original.
+func (r *Row) IsRevertedCopy() bool {
 	return slices.ContainsFunc(r.GetPresence(), func(version Version) bool {
 		return version.HasFlag(FlagDeletesCopy) && !version.HasFlag(FlagRowless) && version.isEffectiveDeletion() && version.hasMoveData()
-	}) && slices.ContainsFunc(r.GetPresence(), func(version Version) bool {
+	})
+}
+
+// hasDeletedArrival is HasDeletedCopy for the revert of a move. It also counts a pending deletion, and one that arrived after a resolution.
+func (r *Row) hasDeletedArrival() bool {
+	return r.IsRevertedCopy() && slices.ContainsFunc(r.GetPresence(), func(version Version) bool {
 		return version.IsDeletion() && version.Kind != commit.KindResolution && !version.HasFlag(FlagDeletesCopy|FlagRowless|FlagRepeated)
 	})
+}
+
+// addCausesBeforeReturn adds the deletions that removed row under the generation that it had before a move and its revert.
+func (t *Tombstone) addCausesBeforeReturn(row *Row) {
+	moves := row.ReadMoves()
+	for _, deletion := range t.Deletions {
+		if !deletion.HasFlag(FlagRowless) && !slices.Contains(t.Causes, deletion.GetOrigin()) &&
+			slices.ContainsFunc(moves, func(live legacymove.Version) bool { return live.HasReturnedFrom(deletion.Generation) }) {
+			t.Causes = append(t.Causes, deletion.GetOrigin())
+		}
+	}
 }

@@ -21,6 +21,16 @@ func (p *Planner) hasMovedAway() bool {
 	})
 }
 
+// hadMovedAway reports whether a move of the selected row, which is deleted, is only in its history. The revert of a move supersedes
+// its record even if it leaves the copy shown.
+func (p *Planner) hadMovedAway() bool {
+	return p.before.IsDeleted() && slices.ContainsFunc(p.getTimeline().records, func(record Supersession) bool {
+		return slices.ContainsFunc(record.Versions, func(version Version) bool {
+			return !isColumn(version.Column) && version.Value != nil && version.HasMovedRow(p.generation) && p.getRelation(&version) == relationEdit
+		})
+	})
+}
+
 // deletesOriginalOf reports whether the step has written a deletion of the selected row whose author had not seen move. It then means the
 // moved row, even if a copy has had the old key since.
 func (p *Planner) deletesOriginalOf(move legacymove.Record) bool {
@@ -41,14 +51,19 @@ func (p *Planner) contestMove(deletions []Version) {
 			// This one opens a conflict only if a revert of the move returns the row.
 			presence.move, presence.flags = p.storedRecord.ReadMoves().GetLatestRecord(), flagDeleted|flagExact
 		}
-		if marks := deletion.getMarks().SelectSubject(ownSubject); len(marks) > 0 {
-			p.getOutcome().MovedIdentity = marks[0].Identity
-		}
+		p.recordMovedIdentity(&deletion)
 		pending := Version{Value: presence.encode()}
 		pending.Origin = deletion.GetOrigin()
 		p.writePresenceVersion(pending.withMoveOf(&deletion))
 	}
 	p.getOutcome().IsWithheld, p.getOutcome().HasMovedAway = true, true
+}
+
+// recordMovedIdentity sets RowOutcome.MovedIdentity if deletion has a trace of a move. The selected row can have another identity, or none.
+func (p *Planner) recordMovedIdentity(deletion *Version) {
+	if marks := deletion.getMarks().SelectSubject(ownSubject); len(marks) > 0 && (deletion.hasMoveData() || p.storedRecord.ReadMoves() != nil) {
+		p.getOutcome().MovedIdentity = marks[0].Identity
+	}
 }
 
 // contestCopy adds a step that gives the selected row a pending deletion for each of origins, which deleted its original.
@@ -59,6 +74,22 @@ func (p *Planner) contestCopy(origins []causal.Dot) {
 		if !origin.IsZero() {
 			p.getOutcome().Causes = append(p.getOutcome().Causes, origin)
 		}
+	}
+}
+
+// recordDeletedCopy follows the revert of the move that wrote the selected row, if another commit has deleted that copy. The values that a resolution has
+// restored stay in its conflict. A later row of formats 1 to 3 hides that conflict, so the outcome then names the original, which needs one.
+func (p *Planner) recordDeletedCopy(target *rowEffect) {
+	if p.before.IsShown() || !target.Written.HasPreviousKey() {
+		return
+	}
+	for _, version := range p.before.Versions {
+		if isColumn(version.Column) && version.Kind == commit.KindResolution && version.Dot != target.Dot && p.row.findVersion(version.GetReference()) < 0 {
+			p.row.AddVersion(version)
+		}
+	}
+	if p.generation < p.GetRecord().getLegacyGeneration() {
+		p.getOutcome().DeletedCopySources = target.Written.ReadMoves().ListSources()
 	}
 }
 
@@ -176,6 +207,14 @@ func (t *RevertTarget) omitOwnMove(deletion Version) Version {
 	}
 	prior, _ := t.Superseded.ReadMoves().RepeatRecord()
 	deletion.Value = replaceMoveRecord(deletion.Value, prior)
+	return deletion
+}
+
+// markCopyRemoval gives deletion the mark that Draft.NewDeletion omits if the arrival that the target wrote is deleted already; see Row.hasDeletedArrival.
+func (e *rowEffect) markCopyRemoval(deletion Version) Version {
+	if e.Written.HasPreviousKey() && !deletion.hasMoveData() {
+		deletion.Marks = commit.NewMarks(slices.Concat(deletion.getMarks(), e.Written.ReadMoves().MarkRemoval()))
+	}
 	return deletion
 }
 

@@ -34,11 +34,11 @@ func (r *Record) isExemptArrival(generation uint32, deletion *Version) bool {
 	return start >= 0 && !presence[start].Marks.IsEmpty() && deletion.Generation < (&Row{Versions: presence[start:]}).ReadMoves().GetFirstGeneration()
 }
 
-// carryLegacyDeletions writes a marker for the rows that a superseded version with hidesEarlierRows has hidden.
+// carryLegacyDeletions writes a marker for the rows that a superseded version with hidesEarlierRows has hidden. That includes the rows
+// that a remaining one hides, because a concurrent commit can supersede it.
 func (d *Draft) carryLegacyDeletions(record *Record) {
-	end := d.storedRecord.getLegacyGeneration()
-	start := record.getLegacyGeneration()
-	if start >= end {
+	start, end := uint32(0), d.storedRecord.getLegacyGeneration()
+	if record.getLegacyGeneration() >= end {
 		return
 	}
 	source := d.storedRecord.Versions[slices.IndexFunc(d.storedRecord.Versions, func(version Version) bool { return version.hidesEarlierRows() })]
@@ -52,9 +52,9 @@ func (d *Draft) carryLegacyDeletions(record *Record) {
 	}
 }
 
-// hasFoldedDeletion reports whether the row of the given generation is hidden by a version that stands for its earlier deletions.
+// hasFoldedDeletion reports whether the row of the given generation is hidden by a marker of format 4 or later that stands for its earlier deletions.
 func (r *Record) hasFoldedDeletion(generation uint32) bool {
-	return slices.ContainsFunc(r.ListDeletionsOf(generation), func(deletion Version) bool { return deletion.IsFoldedFor(generation) })
+	return slices.ContainsFunc(r.ListDeletionsOf(generation), func(deletion Version) bool { return deletion.IsFoldedFor(generation) && !deletion.hidesEarlierRows() })
 }
 
 // HasLegacyGeneration reports whether the row has a generation above zero that a commit of formats 1 to 3 gave it.

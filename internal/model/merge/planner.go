@@ -70,8 +70,10 @@ type RowOutcome struct {
 	IsWithheld bool
 	// HasMovedAway is true if the deletion is withheld because a key update of formats 2 and 3 can have copied the row.
 	HasMovedAway bool
-	// MovedIdentity is then the row's identity, unless that is the default.
+	// MovedIdentity is the identity that the author of the deletion saw, in a record with such key updates, unless that is the default.
 	MovedIdentity uint32
+	// DeletedCopySources is set by recordDeletedCopy.
+	DeletedCopySources []uint32
 	// IsPrivate is true for a row that a branch inserted and deleted.
 	IsPrivate bool
 	// LastValues holds the branch's versions that its deletion removed, and Nulls the NULLs that the change writes.

@@ -95,6 +95,7 @@ func (d *Draft) chooseKey(id commit.VersionID) {
 	versions := d.stored.listKeyVersions(d.table, d.row.BirthKey)
 	d.supersedeRegister(commit.KeyColumn)
 	chosen := versions[max(0, findWrite(versions, id))] // see listRepeatedGeneratedKeys
+	chosen.Marks = d.stored.addSeenArrivals(chosen.Marks)
 	d.writeOutcome(chosen)
 	for _, column := range d.listKeyGroupColumns(append(slices.Clip(versions), chosen)...) {
 		if shown := d.row.FindShown(d.table, column); shown != nil {
@@ -181,7 +182,11 @@ func (d *Draft) KeepRow(priority commit.Priority) {
 // ClaimKey adds a step that shows the selected row, a hidden duplicate, in place of the row that has its key.
 func (d *Draft) ClaimKey() {
 	d.beginStep()
-	d.promoteVersion(d.row.listKeyVersions(d.table, d.row.BirthKey)[0])
+	if keys := d.row.listKeyVersions(d.table, d.row.BirthKey); len(keys) > 0 {
+		d.promoteVersion(keys[0])
+	} else { // no live version has the record of moves that holdsSpelling requires
+		d.promoteVersion(NewBirthKeyVersion(d.row.BirthKey, d.row.GetKeyRank()))
+	}
 }
 
 // YieldKey makes pending the key that a resolution has written for the selected row, which thus stays a hidden duplicate.

@@ -64,7 +64,7 @@ func (p *Planner) deleteRow(target *rowEffect, undone []Version) {
 	if len(undone) == 0 {
 		// A key update of formats 1 to 3 made a copy too.
 		isCopy := target.DeletesCopies && p.row.IsShown() || target.Written.HasPreviousKey() || p.isSeparatedBy(target)
-		undone = []Version{target.omitOwnMove(p.NewDeletion(p.birthKey)).WithFlag(FlagDeletesCopy, isCopy)}
+		undone = []Version{target.markCopyRemoval(target.omitOwnMove(p.NewDeletion(p.birthKey))).WithFlag(FlagDeletesCopy, isCopy)}
 	}
 	if p.hasMovedAway() {
 		p.contestMove(undone)
@@ -84,6 +84,7 @@ func (p *Planner) deleteRow(target *rowEffect, undone []Version) {
 	outcome.IsWithheld, target.isDeleted = false, true
 	p.writeDeletions(undone)
 	p.removeContent()
+	p.recordDeletedCopy(target)
 	p.supersede(func(version *Version) bool {
 		return !isColumn(version.Column) && version.isDrafted() && version.IsDeletion() && version.Priority == commit.Pending && version.Origin.IsZero()
 	})

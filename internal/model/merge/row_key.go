@@ -142,7 +142,7 @@ func (r *Row) listKeyVersions(table *schema.Table, birthKey []byte) []Version {
 	versions := slices.Clip(register)
 	for _, insert := range r.GetPresence() {
 		hasSeen := func(version Version) bool { return slices.Contains(r.ListTagsOf(&version), insert.GetInsertTag()) }
-		if r.holdsSpelling(&insert) && (len(register) == 0 ||
+		if r.holdsSpelling(&insert) && (len(register) == 0 || insert.isUnseenArrival(register) ||
 			!slices.ContainsFunc(register, hasSeen) && !slices.Contains(r.GetSeparatedTags(), insert.GetInsertTag())) {
 			versions = append(versions, NewBirthKeyVersion(birthKey, &insert))
 		}

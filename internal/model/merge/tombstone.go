@@ -49,6 +49,7 @@ func (t *Timeline) GetRowTombstone(table *schema.Table, generation uint32) Tombs
 	removed, discarded := t.collectRemoved(&tombstone)
 	tombstone.HasRetainedChildren = tombstone.HasRetainedChildren && !t.hasOtherDeletion(tombstone.writers[0])
 	t.addUndoneCauses(&tombstone, row)
+	tombstone.addCausesBeforeReturn(row)
 	tombstone.overwritten = t.collectReferences(func(by causal.Dot) bool { return !slices.Contains(tombstone.writers, by) })
 	t.applyLastValues(&tombstone, &removed)
 	var terms []Version

@@ -163,6 +163,7 @@ func (b *writeBuilder) addKeyUpdate(before, after []value.Value) {
 	written, versions := NewKeyVersion(b.table, after).Value, b.row.listKeyVersions(b.table, b.row.BirthKey)
 	b.supersedeKey(written)
 	write := b.addWrite(commit.KeyColumn, written)
+	write.Marks = b.row.addSeenArrivals(write.Marks)
 	for _, position := range b.table.Primary.Positions {
 		if b.isComputed(position) && !bytes.Equal(before[position], after[position]) {
 			write.IsComputed, write.Marks = true, commit.NewMarks(append(write.Marks.GetList(), markComputedKey(b.table.Columns[position])))

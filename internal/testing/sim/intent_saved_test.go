@@ -162,12 +162,33 @@ func TestSavedStoreRegressions(t *testing.T) {
 		"revert of a move meets a pending deletion of its copy":             37913,
 		"late deletion of a copy reopens its conflict":                      38425,
 		"merged insert leaves the deletion of a moved row pending":          36742,
+		"restored original with a key update is in a conflict":              39577,
+		"revert of a move leaves the restored values of its copy":           40104,
+		"restore of a returned row restores its children":                   50124,
+		"merged key update competes with an unseen key swap":                50201,
+		"key update competes with an unseen merged move":                    50355,
+		"key update competes with an unseen equal move":                     51193,
+		"insert under the destination of a move is no arrival":              51647,
+		"revert of a move conflicts with the replacement of its copy":       52505,
+		"merged insert under the destination of a move is no arrival":       52589,
+		"row beside competing moves claims its key":                         52966,
+		"merged deletion of a reverted copy keeps the children":             53730,
+		"merged insert leaves a displaced deletion pending":                 54401,
+		"restored copy of a reverted move is in a conflict":                 55141,
+		"withheld deletion of a collided arrival keeps its children":        55761,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			requireNoFailure(t, continueSavedHistory(t, filepath.Join(sampleDirectory, "regressions"), seed, nil))
 		})
 	}
+}
+
+// TestConcurrentCommitsKeepEarlierRowsInConflict continues a history in which two commits each supersede one of the versions of format 3 that hide
+// the earlier rows of a key. Its upgrade opens a foreign_key conflict that format 3 had missed.
+func TestConcurrentCommitsKeepEarlierRowsInConflict(t *testing.T) {
+	t.Parallel()
+	require.Equal(t, []string{kindChangedConflicts}, continueSavedHistory(t, filepath.Join(sampleDirectory, "regressions"), 51645, nil).FailureKinds)
 }
 
 // TestSavedStoresOfFormat4 upgrades stores in which the child of a collision is rebuilt before its parent.
@@ -183,7 +204,8 @@ func TestOpenSavedStoresStillFail(t *testing.T) {
 	t.Parallel()
 	for seed, kind := range map[uint64]intent.LossKind{
 		30527: intent.LostKeyUpdate, 33589: intent.LostDecision, 34572: intent.LostKeyUpdate, 35760: intent.WrongParent, 35789: intent.InexactUndo,
-		39352: intent.LostWrite, 39471: intent.WrongParent, 39577: intent.UndoneDeletion, 40104: intent.LostWrite,
+		39352: intent.LostWrite, 39471: intent.WrongParent, 50074: intent.UndoneDeletion, 51322: intent.MissingChild, 52918: intent.LostDecision,
+		54778: intent.UndoneDeletion, 55208: intent.LostWrite, 55918: intent.MissingChild,
 	} {
 		require.Equal(t, []string{string(kind)}, continueSavedHistory(t, filepath.Join(sampleDirectory, "open"), seed, nil).FailureKinds, "seed %d", seed)
 	}

@@ -44,6 +44,8 @@ type Version struct {
 	IsLosingInsert bool
 	// IsExact is true for a version of format 4 that has a generation or a closed range.
 	IsExact bool
+	// IsLaterInsert is true for a live version that format 4 or a later one is known to have written first. No move has brought its row.
+	IsLaterInsert bool
 }
 
 // Presence is the presence versions of a record or of one of its rows, highest first.
@@ -84,6 +86,11 @@ func (v *Version) GetMovedGeneration() (generation uint32, destination []byte) {
 	}
 	header, _ := v.Record.decode()
 	return uint32(header), v.Record.GetDestination(uint32(header))
+}
+
+// HasReturnedFrom reports whether v is the presence of a row that had the given generation before a move and its revert.
+func (v *Version) HasReturnedFrom(generation uint32) bool {
+	return v.hasMark(returnSubject, generation+1)
 }
 
 // ListArrivals returns the effective versions of the highest generation.

@@ -1,7 +1,7 @@
 // Package legacymove reads the primary key updates of formats 2 and 3, which it calls moves. A move deleted its row, left a Record
 // under the old key, and wrote a copy, its arrival, under the new key. Late commits address that copy, so no upgrade can rewrite it.
 //
-// The package is frozen: its results are part of what stores of those formats show. Only NewUncertainRecord makes a new Record.
+// The package is frozen: its results for the commits of those formats are part of what their stores show. Only NewUncertainRecord makes a new Record.
 package legacymove
 
 import (

@@ -80,7 +80,7 @@ func (v *Version) removesMovedRow(move *Version) bool {
 	if destination == nil || !isLaterRow && (v.Generation != generation || !v.isEffectiveDeletion()) {
 		return false
 	}
-	if move.isEffectiveDeletion() && v.isReturnedRow() && v.hasMark(returnSubject, generation+1) {
+	if move.isEffectiveDeletion() && v.isReturnedRow() && v.HasReturnedFrom(generation) {
 		return false // v is of the moved row itself, which move hides under this key
 	}
 	// Its record is the one before the move, or follows that one with the move of a later row.

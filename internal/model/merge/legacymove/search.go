@@ -202,6 +202,9 @@ func (p Presence) isArrivalOf(move *Version, sources []uint32, isDestination boo
 // isWrittenWith reports whether v, which is under the destination of move, belongs to that move by its commit. A commit
 // can repeat the record of an earlier move, and bring other rows to its keys. SQL marked each row that it moved.
 func (v *Version) isWrittenWith(move *Version) bool {
-	isRepeat := move.Priority == commit.Pending && !move.Origin.IsZero()
+	if v.IsLaterInsert {
+		return false
+	}
+	isRepeat := move.Priority == commit.Pending && !move.Origin.IsZero() || v.Kind == commit.KindMerge && !v.Origin.IsZero()
 	return (v.Dot == move.Dot && !isRepeat || v.getOrigin() == move.getOrigin()) && (v.Kind != commit.KindWrite || v.getFirstSource() == 0)
 }
