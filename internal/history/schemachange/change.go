@@ -60,6 +60,7 @@ func Apply(ctx context.Context, transaction *store.Transaction, change schema.Ch
 			if d.column = findLiveColumn(table, change.Column); d.column == nil {
 				return nil, nil
 			}
+			d.columnDefault = d.column.FindConstantDefault()
 		}
 		missed, err := d.inspectRows()
 		transaction.ContestDrop(table.ID, d.contested)

@@ -10,6 +10,7 @@ import (
 	"meshdb/internal/model/commit"
 	"meshdb/internal/model/merge"
 	"meshdb/internal/model/schema"
+	"meshdb/internal/model/value"
 	"meshdb/internal/storage/commitlog"
 	"meshdb/internal/storage/store"
 )
@@ -21,6 +22,8 @@ type drop struct {
 	rows   *store.RowReaders
 	table  *schema.Table
 	column *schema.Column
+	// columnDefault is the result of FindConstantDefault for column.
+	columnDefault value.Value
 	// isLive reports whether a table of view outlasts the statement.
 	isLive           func(*schema.Table) bool
 	connectionCopies []Copy
@@ -53,6 +56,8 @@ type objectCopy struct {
 	Copy
 	// hasSeen reports whether the copy has read the writes of a commit.
 	hasSeen func(causal.Dot) bool
+	// isAssumed, unless it is nil, reports whether only a client's query of whole rows says that the copy lacks a commit's write of the dropped column.
+	isAssumed func(causal.Dot) bool
 	// node made the copy.
 	node string
 	// writer is the commit of the record, or zero.
@@ -107,6 +112,9 @@ func (d *drop) listCopies() (copies []objectCopy, _ error) {
 		} else if index := slices.IndexFunc(copies[:inferredCount], func(inferred objectCopy) bool { return inferred.hasSameTarget(record.Copy) }); index >= 0 {
 			hasSeen := copies[index].hasSeen // the inferred copy can compare values, and the record has what was read
 			copies[index].hasSeen = func(dot causal.Dot) bool { return hasSeen(dot) && copied.hasSeen(dot) }
+			if copied.isAssumed != nil {
+				copies[index].isAssumed = hasSeen
+			}
 		} else if !slices.ContainsFunc(statements, func(statement copyRecord) bool { return statement.hasSameTarget(record.Copy) }) {
 			if isOlder, err := d.hasRowsOlderThanTarget(record.Copy); err != nil {
 				return nil, err
@@ -123,6 +131,9 @@ func (d *drop) newObjectCopy(record copyRecord) objectCopy {
 	copied := objectCopy{Copy: record.Copy, node: d.view.Store.GetOptions().Node, writer: record.writer}
 	copied.hasSeen = func(dot causal.Dot) bool {
 		return dot == record.writer && !record.PrecedesOwnWrite || snapshot.Covers(dot)
+	}
+	if record.IsByClient && record.HasAllColumns && d.column != nil {
+		copied.isAssumed = func(causal.Dot) bool { return true }
 	}
 	if !record.writer.IsZero() {
 		copied.node = d.view.GetNodeName(record.writer)

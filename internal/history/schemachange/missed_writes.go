@@ -188,6 +188,8 @@ func (d *drop) findChanges(row, present *merge.Row, copied objectCopy, found cle
 			continue
 		case isPresence && version.Priority == commit.Pending && !row.IsDeleted():
 			continue
+		case copied.isAssumed != nil && d.columnDefault != nil && version.Dot == row.Versions[0].Dot && !isPresence && bytes.Equal(version.Value, d.columnDefault) && copied.isAssumed(version.Dot):
+			continue // the insert has given the column no value of its own
 		case isPresence && !version.IsDeletion() && (version.Kind == commit.KindResolution || version.Kind == commit.KindRevert):
 			restoration = version.Dot
 		}

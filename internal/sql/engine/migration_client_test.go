@@ -151,3 +151,13 @@ func TestTriggerStaysWithTheTableThatItsAuthorMeant(t *testing.T) {
 		require.Empty(t, session.execute(listConflicts))
 	}
 }
+
+func TestBackfillFromWholeRowsListsNoInsertOfAnotherColumnsDefault(t *testing.T) {
+	const setup, fill = "admin: ALTER TABLE rx ALTER dose SET DEFAULT 0; ALTER TABLE rx ADD salt TEXT", "; UPDATE rx SET salt = 'x' WHERE id = 1; UPDATE rx SET salt = 'y' WHERE id = 2"
+	const writes = "admin: INSERT INTO rx (id) VALUES (4); INSERT INTO rx (id, dose) VALUES (5, 9); UPDATE rx SET dose = 0 WHERE id = 1"
+	for _, dropper := range []string{"admin: ", "peer: "} {
+		runOnConnections(t, setup, "admin: SELECT * FROM rx"+fill, "admin: INSERT INTO rx (id) VALUES (4)", dropper+dropDoseColumn).requireRows(listConflicts)
+		runOnConnections(t, setup, "admin: SELECT * FROM rx"+fill, writes, dropper+dropDoseColumn).requireRows(listSchemaConflict, "[1]", "[5]")
+		runOnConnections(t, setup, "admin: SELECT id, dose FROM rx"+fill, writes, dropper+dropDoseColumn).requireRows(listSchemaConflict, "[1]", "[4]", "[5]")
+	}
+}
