@@ -47,6 +47,8 @@ type Owner struct {
 	manager    *Manager
 	spaces     []Space
 	grantCount int
+	// yieldCount counts the results of ErrStatementDeadlock since StartStatement.
+	yieldCount int
 	// statementNumber orders the calls of StartStatement of all owners. At the last one, spaces and grantCount had the earlier counts.
 	statementNumber                      uint64
 	earlierSpaceCount, earlierGrantCount int
@@ -224,6 +226,7 @@ func (o *Owner) breakCyclesLocked() {
 			return left.grantCount - right.grantCount
 		})
 		if canYield[victim] {
+			victim.yieldCount++
 			victim.failWaitLocked(ErrStatementDeadlock)
 		} else {
 			victim.failWaitLocked(ErrDeadlock)

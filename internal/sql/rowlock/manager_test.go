@@ -123,3 +123,27 @@ func TestRandomOwnersNeverBlockForEver(t *testing.T) {
 	owners.Wait()
 	require.Empty(t, manager.holdings)
 }
+
+// Both owners share key 1 from an earlier statement, and each needs key 2 and then key 1 exclusively.
+func TestStatementsDoNotYieldToEachOtherForEver(t *testing.T) {
+	var manager Manager
+	owners, results := []*Owner{manager.NewOwner(), manager.NewOwner()}, make(chan error)
+	for _, owner := range owners {
+		require.True(t, owner.TryAcquire(requestKey(Shared, 1)))
+		owner.StartStatement()
+	}
+	for _, owner := range owners {
+		go func() {
+			err := ErrStatementDeadlock
+			for errors.Is(err, ErrStatementDeadlock) {
+				owner.ReleaseStatement()
+				if err = owner.Acquire(t.Context(), requestKey(Exclusive, 2)); err == nil {
+					err = owner.Acquire(t.Context(), requestKey(Exclusive, 1))
+				}
+			}
+			owner.ReleaseAll()
+			results <- err
+		}()
+	}
+	require.ElementsMatch(t, []error{nil, ErrDeadlock}, []error{<-results, <-results})
+}

@@ -10,10 +10,14 @@ import (
 // ErrStatementDeadlock replaces ErrDeadlock if ReleaseStatement ends the cycle.
 var ErrStatementDeadlock = errors.New("deadlock found on a row lock of the running statement")
 
+// maxYieldCount bounds the results of ErrStatementDeadlock for one statement. The statement that it lets proceed can next need a lock
+// that the owner holds from an earlier one, and the two would then yield to each other for ever.
+const maxYieldCount = 100
+
 // StartStatement makes ReleaseStatement keep the locks that the owner holds.
 func (o *Owner) StartStatement() {
 	o.statementNumber = o.manager.statementCount.Add(1)
-	o.earlierSpaceCount, o.earlierGrantCount = len(o.spaces), o.grantCount
+	o.earlierSpaceCount, o.earlierGrantCount, o.yieldCount = len(o.spaces), o.grantCount, 0
 }
 
 // ReleaseStatement releases the locks that were granted after StartStatement.
@@ -50,9 +54,9 @@ func (h *holding) getEarlierSets() *modeSets {
 	return &h.byMode
 }
 
-// canYieldLocked reports whether only locks of the running statement of o block waiter.
+// canYieldLocked reports whether only locks of the running statement of o block waiter, and that statement may restart.
 func (o *Owner) canYieldLocked(waiter *Owner) bool {
-	return !slices.ContainsFunc(o.manager.holdings[waiter.awaited.space], func(held *holding) bool {
+	return o.yieldCount < maxYieldCount && !slices.ContainsFunc(o.manager.holdings[waiter.awaited.space], func(held *holding) bool {
 		return held.owner == o && held.getEarlierSets().blocks(&waiter.awaited)
 	})
 }
