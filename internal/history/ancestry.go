@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"meshdb/internal/model/causal"
+	"meshdb/internal/model/commit"
 	"meshdb/internal/storage/store"
 )
 
@@ -27,11 +28,23 @@ type ancestryCache struct {
 	mutex sync.Mutex
 	// ancestors is by the later commit. Each result is that of a whole scan.
 	ancestors map[causal.Dot]*causal.CommitSet
+	// isRecorded holds the commits whose ancestors are from their own header, and so include the pruned ones. It does not change.
+	isRecorded map[causal.Dot]bool
+}
+
+func newAncestryCache(ctx context.Context, view *store.View, targets []commit.Commit) *ancestryCache {
+	cache := &ancestryCache{ctx: ctx, view: view, ancestors: map[causal.Dot]*causal.CommitSet{}, isRecorded: map[causal.Dot]bool{}}
+	for index := range targets {
+		if recorded := view.ReadRecordedAncestors(&targets[index].Header); recorded != nil {
+			cache.ancestors[targets[index].Dot], cache.isRecorded[targets[index].Dot] = recorded, true
+		}
+	}
+	return cache
 }
 
 // isConcurrent reports whether later is known not to depend on earlier.
 func (c *ancestryCache) isConcurrent(earlier, later causal.Dot) (bool, error) {
-	if c.view.IsPruned(earlier) {
+	if !c.isRecorded[later] && c.view.IsPruned(earlier) {
 		return false, nil
 	}
 	isAncestor, err := c.isKnownAncestor(earlier, later)

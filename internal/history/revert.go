@@ -194,7 +194,7 @@ func planRevert(ctx context.Context, transaction *store.Transaction, targets []c
 	if err != nil {
 		return nil, err
 	}
-	ancestry := &ancestryCache{ctx: ctx, view: view, ancestors: map[causal.Dot]*causal.CommitSet{}}
+	ancestry := newAncestryCache(ctx, view, targets)
 	set := changeset.ChangeSet{
 		Kind: commit.KindRevert, Chunks: chunks, Tables: transaction.GetCatalog().Tables,
 		PrecedesOperation: func(stamp merge.Stamp, header *commit.Header) (bool, error) {

@@ -5,7 +5,7 @@ If it was older, the revert deleted the row, and a `delete` conflict held the ed
 
 **Cause.** The revert told what its target had seen by clocks.
 
-**Fix.** For an older edit that the restore does not repeat, it reads the target's ancestors from the log. Either edit now keeps the row. The clock still decides if `gc` has pruned the edit's commit.
+**Fix.** For an older edit that the restore does not repeat, it reads the target's ancestors from the log. Either edit now keeps the row. [A later fix](revert-of-restore-deletes-row-with-pruned-edit.md) covers an edit whose commit is pruned.
 
 **Test.** `internal/testing/sim/testdata/unseen_edits`.
 

@@ -120,6 +120,7 @@ func (s *Store) admitLocalLocked(admitted *admission, local *localCommit, curren
 		header.Node, header.Continues = s.options.Node, s.findContinuedCommit(current.summary.lastLocal)
 	}
 	local.recordSnapshot(admitted, current)
+	local.recordAncestry(current)
 	if err := s.addScopeAuthorLocked(header, local.base, current); err != nil {
 		return err
 	}
