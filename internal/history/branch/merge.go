@@ -91,6 +91,11 @@ func (s source) addUnmergedWork(ctx context.Context, transaction *store.Transact
 	if err != nil {
 		return nil, err
 	}
+	missing, changes, err := work.addMissingObjects(ctx, commits, changes, transaction.GetView().GetCatalog())
+	if err != nil {
+		return nil, err
+	}
+	omitted = append(omitted, missing...)
 	netChanges := transaction.GetView().GetCatalog().OmitUndoneChanges(work.view.GetCatalog(), changes)
 	if isRefresh { // the new store has no scratch object
 		netChanges = slices.DeleteFunc(netChanges, schema.Change.IsReservation)

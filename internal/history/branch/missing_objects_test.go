@@ -30,16 +30,16 @@ func TestRestoredBranchKeepsWritesToAnObjectThatALaterMergeOmitted(t *testing.T)
 
 			restored := openBackup(t, node)
 			restored.useBranch("work", func(branch *storetest.Node) { ht.Insert(branch, table, 7, "restored") })
-			_, err := restored.Merge(ctx, "work", history.CommitOptions{})
-			require.ErrorIs(t, err, history.ErrRefused)
 			require.ErrorIs(t, restored.Delete(ctx, "work", false), history.ErrRefused)
+			require.Zero(t, restored.merge("work").ConflictCount)
+			require.Contains(t, node.ListRows(table), "7|restored")
 
 			restored.useBranch("work", func(branch *storetest.Node) {
 				require.Equal(t, []string{"7|restored"}, branch.ListRows(table))
 				branch.ChangeSchema(test.dropStatement)
 				ht.Insert(branch, "notes", 8)
 			})
-			restored.merge("work")
+			require.Zero(t, restored.merge("work").ConflictCount)
 			require.Contains(t, node.ListRows("notes"), "8")
 		})
 	}

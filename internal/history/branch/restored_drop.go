@@ -34,11 +34,7 @@ func (w *unmergedWork) addOmittedWork(
 	if len(restores) == 0 {
 		return nil, changes, nil
 	}
-	// A rebuilt store lacks the merged commits; its repair has added their omitted work.
-	ranges := slices.DeleteFunc(w.merged.ListMissing(w.base), func(own causal.Range) bool {
-		return !w.view.Store.GetGraph().Covers(causal.Dot{Epoch: own.Epoch, Sequence: own.Last})
-	})
-	merged, err := w.view.ReadCommits(ctx, ranges)
+	merged, err := w.readMergedCommits(ctx)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -51,15 +47,27 @@ func (w *unmergedWork) addOmittedWork(
 		if first == len(merged) || isRepeated {
 			continue
 		}
-		state, earlier := w.state, w.merged.Clone()
-		for _, later := range merged[first:] {
-			earlier.SetLast(later.Dot.Epoch, min(earlier.GetLast(later.Dot.Epoch), later.Dot.Sequence-1))
-		}
-		state.Merged = earlier
-		omitted = append(omitted, omittedWork{restore.Table, restore.Column, state, merged[first:]})
+		omitted = append(omitted, w.newOmittedWork(restore.Table, restore.Column, merged[first:]))
 	}
 	mergedChanges, err := changeset.ListSchemaChanges(merged)
 	return omitted, target.RecreateScratchObjects(w.view.GetCatalog(), changes, omitAcceptances(mergedChanges)), err
+}
+
+// readMergedCommits returns the branch's own commits that a merge covers. A rebuilt store lacks them; its repair has added their omitted work.
+func (w *unmergedWork) readMergedCommits(ctx context.Context) ([]commit.Commit, error) {
+	return w.view.ReadCommits(ctx, slices.DeleteFunc(w.merged.ListMissing(w.base), func(own causal.Range) bool {
+		return !w.view.Store.GetGraph().Covers(causal.Dot{Epoch: own.Epoch, Sequence: own.Last})
+	}))
+}
+
+// newOmittedWork returns the writes of commits, the last of the merged ones, to table or, unless that is zero, to its column.
+func (w *unmergedWork) newOmittedWork(table commit.TableID, column commit.ColumnID, commits []commit.Commit) omittedWork {
+	state, earlier := w.state, w.merged.Clone()
+	for _, later := range commits {
+		earlier.SetLast(later.Dot.Epoch, min(earlier.GetLast(later.Dot.Epoch), later.Dot.Sequence-1))
+	}
+	state.Merged = earlier
+	return omittedWork{table, column, state, commits}
 }
 
 // findFirstOmittedCommit returns the index of the first commit whose writes to the object of restore no merge has delivered, or else
