@@ -1,19 +1,29 @@
 # Open: deleting one's own new row hides another node's row
 
-The history tester, a model, found it on running nodes, in an unreleased fix. Two nodes inserted key 1. One gave its row key 2, and the other
-deleted its own. Both rows are hidden, and conflicts hold the moved one.
+The history tester, a model, found it on running nodes. Two nodes inserted key 1. One gave its row key 2, and the other deleted its own. Both rows are hidden, and a `delete` conflict holds the moved one,
+which `restore` shows. The merge of a branch that inserted and deleted a key hides an offline node's insert in the same way.
 
-**Cause.** A row is identified by key and generation, which concurrent inserts share. A deletion does not record which insert it removed.
+**Cause.** Concurrent inserts of one key are one row, so that seed data counts once. A deletion hides that row. Its tags say which insert it removed, but not whether the other insert is the same entity.
 
-**Fix.** None. `restore` shows the row. The deletion would need to record the identity of the row. The rule was kept, because without it every deleted
-row returns after a concurrent key update.
+## Attempts
 
-Only the deletion's author knows which insert it removed, and a deletion marker already takes up to its 16 bytes. Reading that insert from the operation instead would show
-other rows after `gc` than before.
+**A digest of the inserted values** (`experiments/concurrent-inserts-and-merges/insert-digests.patch`). A deletion and a key update record a hash of the row's inserted values. A deletion does not hide a row if no version of
+that has seen the deleted insert, the digests differ, and the row has moved or a merge delivered the deletion. `histories.py`, beside the patch, gave these results on running nodes:
 
-**Test.** `test/knownbugs/testdata/deletion_of_other_insert_hides_moved_row.py`, expected to fail.
+| History | Without the patch | With it |
+|---|---|---|
+| Either script | Hidden, in a conflict | Right |
+| Two nodes load one seed row; one moves it and the other deletes it | Hidden, in a conflict | The same |
+| The same, but a column has the time of the insert | Hidden, in a conflict | **The deleted row returns, without a conflict** |
+| A branch loads and deletes a seed row that an offline node has loaded and edited | Hidden, in a conflict | **It returns, without a conflict** |
+| A third node gave the deleted patient a visit, and the other patient moves back to key 1 | Two conflicts | **The visit is the other patient's, without a conflict** |
+| The same visit, and `restore` of its conflict | Three conflicts | **The visit moves to the other patient, without a conflict** |
+| The moved row was edited first | Hidden, in a conflict | The same: its inserted values are gone |
 
-**Cost.** docs/concepts/conflicts.md states the behavior.
+The wrong patient could be prevented by treating the deletion as a separation, and the edited rows by a digest in every insert. The third line cannot: a seed row with a `created_at`, as frameworks write it, and two patients who differ
+in one column give the same commits. The first must stay deleted and the second be shown. So a rule is silently wrong for one of them, or opens a conflict for both, as today. A permanent hash of a deleted row's values would also let a
+reader of the marker test guesses of them.
 
-A second look found no other rule. The mover can name its insert, but a pruned deletion cannot be shown not to depend on it. A flag for "deleted on the node that inserted it" would show a
-deleted row wherever two nodes had inserted the same one.
+**No marker for a branch's own deleted row.** This was not built, because `testdata/restored_branches` has the counterexample: a copy of the branch from a backup can still merge the insert, and only the marker keeps that row deleted.
+
+**Test.** The scripts of `test/knownbugs/testdata/open/moved_rows`, expected to fail.
