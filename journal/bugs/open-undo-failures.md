@@ -8,22 +8,18 @@ Each ends in a visible conflict or a refusal, and loses nothing. For each, anoth
 
 | Script | The other history | What would tell them apart |
 |---|---|---|
-| `deletion_of_other_insert_hides_moved_row` | Both nodes load the same seed row. One deletes it, and the other renumbers it. Showing it would return a deleted row. A key that a branch inserted and deleted is the same case. | Only the deleted values, which `gc` removes. Each insert and deletion marker would need a digest of them. |
-| `late_restore_refused_for_other_patients_child` | The missed edit gave the visit to the patient who is restored. Restoring her without it would lose it silently. | The parent in each deleted child's marker: about 8 bytes more than its 13 to 16, for good, which also tells a scope of another's patient. |
 | `merge_revert_refused_for_unrelated_deletion` | An application copied the dropped table's row with a converted value. `testdata/reverts_of_migrations` has these very commits, and the revert would return the deleted row. | Nothing. A `delete` conflict could replace the refusal, but would show the deleted patient meanwhile. |
 
 ## Without a script
 
 | Limit | Why it stays |
 |---|---|
-| The revert of a `restore` takes an older edit whose commit is pruned for one that the `restore` had seen, and a `delete` conflict holds it. | The log no longer has the ancestry. |
 | Under `latest` or `max`, inserts of one key that differ only in such columns are one row, with the children of both. | The policy says so. A table of sessions or counters would otherwise conflict in every row. |
 | During a collision, a `max` column shows the greater insert's value. | The conflict is open, and `separate` gives each row its own. |
 | `restore` returns a deleted ancestor of a returning child, and that ancestor's children. | The child needs it. A dry run lists these rows. |
 | `restore` is refused for a child whose reference, once under `sum`, still has terms. | Reproduced, and not traced. The refusal changes nothing. |
 | Under `max`, a conflict also lists the smaller values that the policy has settled, and an update and its revert remove those from it. | A greater concurrent write has replaced each. A tester's fuzzer showed four such histories. |
 | In one fuzzed history, a revert of a chosen key and its revert showed another value of the key's group, in the same conflict. | Not traced. |
-| A restored branch can merge its work twice, in conflicts, or be blocked by a scratch table. | Not attempted. |
 
 ## Conflicts that the stricter rules add
 
