@@ -24,7 +24,7 @@ Each open bug but the last three has a script in `test/knownbugs`. Leads about S
 | Bundles never bring pending history | [Fixed](bugs/bundle-omits-pending-history.md) | `TestBundleDeliversPendingHistory` |
 | `mesh_min_replicas` counts a peer with only the rows | [Fixed](bugs/min-replicas-counts-pending-history.md) | `TestPeerWithOnlyTheRowsIsNoHolder` |
 | A procedure commits after its node has lost commits | [Fixed](bugs/procedure-commits-after-lost-commits.md) | `TestRunningCommandStopsCommittingWhenTheNodeIsNotReady` |
-| A commit made during a state sync cannot be reverted | Not reproduced; a [property test](state-sync.md) once showed it | Dry runs succeeded for all 310 commits made during three state syncs of up to 1,000,000 rows that overwrote them. |
+| A commit made during a state sync cannot be reverted | [Fixed](bugs/commit-during-state-sync-cannot-be-reverted.md) | `TestCommitDuringStateSyncCanBeReverted` |
 | A revert's preview differs between nodes with equal commits | [Fixed](bugs/revert-depends-on-arrival-order.md) | `TestKeyIntentHistories` |
 | A stored `//` comment blocks writes after the upgrade | [Fixed](bugs/slash-comment-blocks-writes-after-upgrade.md) | `TestSlashCommentsOfFormat2StayComments` |
 | A laptop keeps its accounts of format 1 | [Fixed](bugs/laptop-keeps-unsigned-accounts.md) | `TestAccountsOfALaptopEndIfTheAdministratorInheritedNone` |

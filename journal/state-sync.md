@@ -54,7 +54,7 @@ The return took 6.1, 8.2 and 8.4 s with both sides on the same 4 cores. Local co
 
 The property test compares every node with a store that applied the same commits and collected nothing. Tables, versions and conflicts never differed. It did
 find one limit: a local commit made *during* a join is replayed on the joined row, where the version that it superseded can be gone
-without a record, because the sender had pruned it. Reverting that commit is then refused. The cell is in an `update` or `delete` conflict anyway.
+without a record, because the sender had pruned it. Reverting that commit was refused, [until the replay recovered that version](bugs/commit-during-state-sync-cannot-be-reverted.md).
 
 ## A second pass over the first copy
 

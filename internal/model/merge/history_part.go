@@ -31,9 +31,13 @@ func SplitHistory(encoded []byte, partBytes int) (parts [][]byte) {
 }
 
 // AddHistory takes records of d that were sent apart from it, before its join. Those that the join would store unchanged
-// go to archived, and copies of the others to d.
+// go to archived, and copies of the others to d. So does the record of each commit with a current version, which neither side must then
+// infer; see appendInferredRecords.
 func (d *RowDelta) AddHistory(records []Supersession, localSet, remoteSet causal.Coverer, archived *History) error {
-	presence := (&Record{Versions: d.Versions}).GetPresence()
+	writers := map[causal.Dot]bool{}
+	for index := range d.Versions {
+		writers[d.Versions[index].Dot] = true
+	}
 	for _, record := range records {
 		dot := record.By.Dot
 		switch last := len(d.History) - 1; {
@@ -44,8 +48,11 @@ func (d *RowDelta) AddHistory(records []Supersession, localSet, remoteSet causal
 		case !remoteSet.Covers(dot):
 			return ErrInvalidDelta
 		case localSet.Covers(dot):
-		case slices.ContainsFunc(record.Versions, lacksValue) || slices.ContainsFunc(presence, func(version Version) bool { return version.Dot == dot }):
-			d.History = slices.Insert(d.History, max(0, last), Supersession{By: record.By, Versions: cloneVersions(record.Versions)})
+		case slices.ContainsFunc(record.Versions, lacksValue) || writers[dot]:
+			if writers[dot] && !record.isLocal() {
+				d.History = slices.DeleteFunc(d.History, func(inferred Supersession) bool { return inferred.By == record.By })
+			}
+			d.History = slices.Insert(d.History, max(0, len(d.History)-1), Supersession{By: record.By, Versions: cloneVersions(record.Versions)})
 		default:
 			archived.Add(record)
 		}

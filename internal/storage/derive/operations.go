@@ -120,6 +120,11 @@ func foldOperations(updater *RowUpdater, operations []stampedOperation) error {
 			if err := updater.operation.Read(&reader); err != nil {
 				return fmt.Errorf("%w: commit %s: %w", ErrInvalidCommit, pending[0].stamp.Dot, err)
 			}
+			if updater.base.BeforeJoin != nil && !updater.Table.IsLocal {
+				if err := updater.recoverSuperseded(row); err != nil {
+					return err
+				}
+			}
 			if updater.base.IsScoped && !updater.Table.IsLocal {
 				ApplyInScope(row, &updater.operation, pending[0].stamp)
 			} else if !updater.Table.IsLocal {

@@ -32,6 +32,8 @@ type State struct {
 	SideEffects *SideEffects
 	// ReportLazyValue, if not nil, receives the references of each record that such a change edits. It is called concurrently.
 	ReportLazyValue LazyValueVisitor
+	// BeforeJoin, if not nil, is the state on which the commits to apply were made, before a state sync changed its rows.
+	BeforeJoin *State
 }
 
 // Observer receives the parts of a change while it is computed. Its methods are called concurrently, and must not keep their arguments.

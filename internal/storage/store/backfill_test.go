@@ -221,7 +221,7 @@ func (f *retentionFleet) runDeferredStep(collects bool) {
 	f.uptime += time.Minute
 	order := f.random.Perm(len(f.nodes))
 	node, other := f.nodes[order[0]], f.nodes[order[1]]
-	write := func() { f.writtenDuringJoin[f.writeRows(node)] = true }
+	write := func() { f.writeRows(node) }
 	switch choice := f.random.IntN(100); {
 	case choice < 80:
 		f.writeRows(node)
@@ -251,7 +251,8 @@ func (f *retentionFleet) runDeferredStep(collects bool) {
 
 func TestBackfillRebuildsTheHistoryOfRandomFleets(t *testing.T) {
 	t.Parallel()
-	for _, seed := range listFleetSeeds() {
+	seeds := slices.Compact(slices.Sorted(slices.Values(append(listFleetSeeds(), 32, 39, 53, 55)))) // these have failed
+	for _, seed := range seeds {
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
 			t.Parallel()
 			fleet, collects := newRetentionFleet(t, uint64(seed)), seed%2 == 0

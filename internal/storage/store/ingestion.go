@@ -66,6 +66,7 @@ func (s *Store) repeatIngestionLocked(ctx context.Context, source Source) error 
 
 func (s *Store) ingestLocked(ctx context.Context, source Source) error {
 	job := s.startMergeJob(ctx)
+	job.joinsRows = true
 	defer job.Close()
 	ingestion := newIngestion(job)
 	defer ingestion.removeFiles()

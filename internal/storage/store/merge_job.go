@@ -54,6 +54,8 @@ type mergeJob struct {
 	releaseResources func() // nil unless the job is large
 	// isUncompressed is set for commits from peers, whose tables are on the critical path of a return.
 	isUncompressed bool
+	// joinsRows is set if the job can remove versions without a record.
+	joinsRows bool
 	// hasLargeCommit is set if coding or holding one commit takes much of the job's memory.
 	hasLargeCommit bool
 	// SpilledPaths lists tables in the staging directory that are installed with the result; see spill.
@@ -270,10 +272,15 @@ func (j *mergeJob) replay(groups []*localGroup, batch *pebble.Batch) error {
 	if first := slices.IndexFunc(commits, isReplicatedCommit); first >= 0 && j.admission.Referenced.Covers(commits[first].Dot) {
 		return fmt.Errorf("a merged commit depends on the local commit %s, which the snapshot of the merge lacks", commits[first].Dot)
 	}
-	replayed, err := derive.ApplyCommits(j.Pool, j.Result.After, commits, 0)
+	joined := j.Result.After
+	if j.joinsRows && !joined.IsScoped {
+		joined.BeforeJoin = &j.Base.state
+	}
+	replayed, err := derive.ApplyCommits(j.Pool, joined, commits, 0)
 	if err != nil {
 		return err
 	}
+	replayed.After.BeforeJoin = nil
 	j.concurrentWrites = append(j.concurrentWrites, replayed.Writes)
 	j.Result.After = replayed.After
 	for _, group := range groups {

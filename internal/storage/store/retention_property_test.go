@@ -42,9 +42,6 @@ type retentionFleet struct {
 	transfers map[*storetest.Node][][]byte
 	// writeDuringInstall, if set, is called by the next merge job before it installs.
 	writeDuringInstall func()
-	// writtenDuringJoin has the commits that were replayed on top of a join. The join can have removed a
-	// version that they supersede without a record, so their revert can be refused.
-	writtenDuringJoin map[causal.Dot]bool
 }
 
 // getSeedCount returns MESHDB_SEED_COUNT, 12 by default.
@@ -93,7 +90,7 @@ func TestCollectionAndStateSyncNeverChangeTheResult(t *testing.T) {
 
 func newRetentionFleet(t *testing.T, seed uint64) *retentionFleet {
 	f := &retentionFleet{
-		t: t, random: rand.New(rand.NewPCG(seed, 1)), transfers: map[*storetest.Node][][]byte{}, writtenDuringJoin: map[causal.Dot]bool{},
+		t: t, random: rand.New(rand.NewPCG(seed, 1)), transfers: map[*storetest.Node][][]byte{},
 	}
 	for index := range 4 {
 		f.nodes = append(f.nodes, storetest.NewNode(t, fmt.Sprint("node", index), func(options *store.Options) {
@@ -145,7 +142,7 @@ func (f *retentionFleet) runStep() {
 	case choice < 69:
 		node.CatchUp(other)
 	case choice < 75:
-		f.writeDuringInstall = func() { f.writtenDuringJoin[f.writeRows(node)] = true }
+		f.writeDuringInstall = func() { f.writeRows(node) }
 		node.PullSnapshot(other)
 	case choice < 83:
 		if chunks := f.transfers[node]; chunks != nil {
@@ -255,7 +252,7 @@ func (f *retentionFleet) requireInvertible(reference, node *storetest.Node, comm
 		confirmed[unconfirmed.Epoch] = unconfirmed.First - 1
 	}
 	for _, applied := range commits {
-		mustBeComplete := !confirmed.Covers(applied.Dot) && !f.writtenDuringJoin[applied.Dot]
+		mustBeComplete := !confirmed.Covers(applied.Dot)
 		if errors.Is(getCommitError(node, applied.Dot), commitlog.ErrPruned) {
 			require.True(t, confirmed.Covers(applied.Dot), "unconfirmed commit %s is pruned", applied.Dot)
 			continue
