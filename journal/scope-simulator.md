@@ -114,6 +114,10 @@ The flag `-watch` adds each change of the matching records to a history's trace.
 | CX 510325 | [A kept orphan stayed listed.](bugs/kept-orphan-stays-listed-on-laptop.md) |
 | FX 520000 | **Leak.** [A cascade opened another patient's allergy.](bugs/cascade-opens-other-patients-allergy.md) |
 | F 520136 | **Leak.** [A late child of a collision reached one scope.](bugs/late-child-of-collision-reaches-remaining-scope.md) |
+| F 530014, FX 530268 | **Leak.** [A copy of a clinic outlasted a transfer.](bugs/copy-of-inserted-clinic-outlasts-transfer.md) The second seed was not traced, and passes since. |
+| FX 530242, 540212 | [An unsent child under another insert, and a child of an unsent deletion.](bugs/unsent-reference-loses-parent-silently.md) |
+| CX 540078 | [A resolution left its conflict open.](bugs/scoped-resolution-leaves-conflict-open.md) |
+| FX 530113; C 530006, 530153 | The oracle's. It missed the patient of an accepted visit that is itself an orphan, and that a row follows its ancestor to a new parent. |
 | FX 520197 | [An unlisted orphan](bugs/unsent-reference-loses-parent-silently.md), which is open. |
 | C 520140 | The comparison's. It did not know that a `restore` gives an allergy its patient's new key. |
 | CX 520013, 520232 | Blind writes of known kinds in other statements: a cascade or the action `delete` beside a hidden duplicate, and a `restore` of an outside row's `UNIQUE` value. |

@@ -8,6 +8,9 @@ the patient who had taken the key, and listed no conflict. A new patient with th
 **Fix.** Such a reference is a `foreign_key` conflict while the node lacks its parent. `derive` knows the tail, so the rule also holds for a colleague that gets the commit after the download, and for `verify`. A download that
 includes the commit checks the open conflicts again. Unless the node has the parent's record, it cannot tell a deletion from a transfer: it then refuses a resolution, and an insert of the parent's key.
 
+The simulator then found two siblings. A download replaced the parent's insert by another with its key, which the laptop showed as the visit's patient; that is a conflict too now. And a downloaded child was not listed
+if the tail had deleted a renumbered parent, or changed its key.
+
 **Rejected.**
 
 | Rule | Counterexample |

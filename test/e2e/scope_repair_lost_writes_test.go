@@ -178,3 +178,59 @@ func TestScopedRepairOfDeletionKeepsRepeatedReplacement(t *testing.T) {
 	require.Equal(t, "20|v; 30|v; 40|v", east.runSQL(listVisits))
 	require.Equal(t, "delete visits [10]", east.runSQL(listRowConflicts))
 }
+
+func TestScopedRepairRepeatsRevertOfDeletionAndMaximum(t *testing.T) {
+	t.Parallel()
+	const mistake = "BEGIN; DELETE FROM patients WHERE id = 1; UPDATE patients SET highest = 88 WHERE id = 2; COMMIT"
+	for _, writer := range []string{"laptop", "stale laptop", "server before the backup", "server, with a stale laptop first"} {
+		t.Run(writer, func(t *testing.T) {
+			c := newCluster(t)
+			east := c.initNode("east").startServer()
+			east.runSQL(scopeSchema + "; ALTER TABLE patients ADD highest INT COMMENT 'mesh:merge=max'; UPDATE patients SET highest = 5")
+			stale, current := c.joinScoped("stale", "east", east), c.joinScoped("current", "east", east)
+			reverted, laptops := "", []testNode{current}
+			if writer == "server before the backup" {
+				reverted = east.commitSQL(mistake)
+			}
+			east.stop()
+			image := c.copyNode("image", east)
+			east.startServer().runSQL("UPDATE patients SET note = 'lost' WHERE id = 3")
+			current.syncWith(east)
+			if writer == "laptop" {
+				reverted = current.start(east).commitSQL(mistake)
+				current.syncWith(east)
+				current.stop()
+			} else if writer == "stale laptop" {
+				stale.syncWith(east)
+				reverted, laptops = stale.start(east).commitSQL(mistake), []testNode{current, stale}
+				stale.syncWith(east)
+				stale.stop()
+			} else if reverted == "" {
+				reverted, laptops = east.commitSQL(mistake), []testNode{stale, current}
+				stale.syncWith(east)
+			}
+			east.runCommand("revert", reverted)
+			current.syncWith(east)
+
+			restoreAndRepair(east, image, laptops...)
+			require.Equal(t, "10|v; 20|v; 30|v; 40|v", east.runSQL(listVisits))
+			require.Equal(t, "1|5; 2|5", east.runSQL("SELECT id, highest FROM patients WHERE clinic = 1 ORDER BY id"))
+		})
+	}
+}
+
+func TestScopedRepairRepeatsRevertOfRevertedMaximum(t *testing.T) {
+	c := newCluster(t)
+	east := c.initNode("east").startServer()
+	east.runSQL(scopeSchema + "; ALTER TABLE patients ADD highest INT COMMENT 'mesh:merge=max'; UPDATE patients SET highest = 5")
+	stale, current := c.joinScoped("stale", "east", east), c.joinScoped("current", "east", east)
+	east.stop()
+	image := c.copyNode("image", east)
+	reverted := east.commitSQL("CALL mesh_revert('" + east.startServer().commitSQL("UPDATE patients SET highest = 88 WHERE id = 2") + "')")
+	stale.syncWith(east)
+	east.runCommand("revert", reverted)
+	current.syncWith(east)
+
+	restoreAndRepair(east, image, stale, current)
+	require.Equal(t, "88", east.runSQL("SELECT highest FROM patients WHERE id = 2"))
+}

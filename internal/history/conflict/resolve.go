@@ -238,7 +238,9 @@ func (r *resolution) resolveConflict(open *openConflict) error {
 	if err == nil && open.Kind == merge.ConflictForeignKey && action == ActionDelete {
 		err = r.skipUndecidedChild(open)
 	}
-	if err == nil && open.Kind == merge.ConflictForeignKey {
+	if err == nil && row.stored.HasVerdict(merge.VerdictPartial) { // the commit need not write that row; it can rewrite an earlier row's deletion
+		err = r.view.CheckFullNode(fmt.Sprintf("a resolution that involves a row of table %s outside the scope", open.Table.Name))
+	} else if err == nil && open.Kind == merge.ConflictForeignKey {
 		err = r.checkKnownOrphan(open, row.stored)
 	}
 	switch {

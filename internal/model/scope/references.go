@@ -114,8 +114,14 @@ func listUntaggedInserts(row *merge.Row) (origins []causal.Dot) {
 }
 
 // IsOutdated reports whether reference was only put back by undoing a deletion of row, whose author had not seen another of references for the same
-// insert. Nobody has given the row to its owner since that other one was written.
+// insert. Nobody has given the row to its owner since that other one was written. The same holds for the pending copy of an insert's reference, which an update of a
+// collision makes.
 func IsOutdated(row *merge.Row, reference Reference, references []Reference) bool {
+	if copied := reference.Version; copied.Kind == commit.KindWrite && copied.Priority == commit.Pending && !copied.Origin.IsZero() && row.AsRecord().HasPresenceFrom(copied.Origin) {
+		return slices.ContainsFunc(references, func(other Reference) bool {
+			return other.Version.GetOrigin() != copied.Origin && listSeenTags(row, copied).Includes(listSeenTags(row, other.Version))
+		})
+	}
 	isPutBack := func(version *merge.Version) bool {
 		return version.Kind != commit.KindWrite && !version.Origin.IsZero() && version.Column != commit.PresenceColumn &&
 			slices.ContainsFunc(row.GetPresence(), func(presence merge.Version) bool {

@@ -29,12 +29,20 @@ type lostRows struct {
 
 type lostRecord struct {
 	versions []lostVersion
-	// origins has the column and origin of all the record's versions. It is nil if the download withheld some.
-	origins map[commit.Reference]bool
+	// origins has that of each of the record's versions. It is nil if the download withheld some.
+	origins map[versionOrigin]bool
+	// ownVersions has the writes to the record by the node's own commits that the peer lacks.
+	ownVersions []merge.Version
 }
 
-func getOriginReference(version *merge.Version) commit.Reference {
-	return commit.Reference{Column: version.Column, ID: commit.VersionID{Dot: version.GetOrigin()}}
+type versionOrigin struct {
+	column     commit.ColumnID
+	generation uint32
+	origin     causal.Dot
+}
+
+func getVersionOrigin(version *merge.Version) versionOrigin {
+	return versionOrigin{version.Column, version.Generation, version.GetOrigin()}
 }
 
 type lostVersion struct {
@@ -57,9 +65,9 @@ func (r *storeRepair) findLostRows() (err error) {
 			}
 			r.lostRows.records[derive.RowID{Table: table, Key: string(key)}] = lost
 			if record.ListVerdictGenerations(merge.VerdictPartial) == nil && record.ListVerdictGenerations(merge.VerdictOutside) == nil {
-				lost.origins = map[commit.Reference]bool{}
+				lost.origins = map[versionOrigin]bool{}
 				for index := range record.Versions {
-					lost.origins[getOriginReference(&record.Versions[index])] = true
+					lost.origins[getVersionOrigin(&record.Versions[index])] = true
 				}
 			}
 			return nil
@@ -96,6 +104,9 @@ func (r *storeRepair) restrictForeignCommits() error {
 				for reference := range operation.Supersedes {
 					lost.versions = append(lost.versions, lostVersion{reference: reference})
 				}
+				for reference, write := range operation.Writes {
+					lost.ownVersions = append(lost.ownVersions, toVersion(reference, write))
+				}
 			}
 		}
 	}
@@ -109,8 +120,10 @@ func (r *storeRepair) restrictForeignCommits() error {
 			lost := cmp.Or(r.lostRows.records[id], new(lostRecord))
 			if isForeign {
 				r.restrictForeignOperation(operation, &read.Header, lost.versions, stored)
+			} else if r.lostRows.base.Covers(dot) {
+				r.demoteUndoneWrites(operation, &read.Header, stored)
 			}
-			if r.supersedeReplacedMaxima(operation, view.GetCatalog().Tables[id.Table], lost, stored); isForeign && len(operation.Writes) == 0 {
+			if r.supersedeReplacedVersions(operation, view.GetCatalog().Tables[id.Table], lost, stored); isForeign && len(operation.Writes) == 0 {
 				delete(read.Operations, id)
 			}
 		}
@@ -128,7 +141,7 @@ func (r *storeRepair) restrictForeignOperation(operation *evidence.Operation, he
 	maps.DeleteFunc(operation.Supersedes, func(reference commit.Reference, _ bool) bool { return r.evidence.IsHeld(reference.ID.Dot) })
 	for reference, write := range operation.Writes {
 		index := slices.IndexFunc(lost, func(version lostVersion) bool { return version.reference == reference })
-		if index < 0 || stored.HasUndone(write.Column, cmp.Or(write.Origin, header.Dot)) ||
+		if index < 0 || isUndoneLater(stored, &write, header) ||
 			slices.ContainsFunc(stored.Versions, func(version merge.Version) bool { return isSalvagedWith(&version, &write, header) }) {
 			delete(operation.Writes, reference)
 			continue
@@ -145,6 +158,25 @@ func (r *storeRepair) restrictForeignOperation(operation *evidence.Operation, he
 	}
 }
 
+// demoteUndoneWrites keeps the writes of operation from outranking their reverts, which another node's repair has repeated in stored. header is of an
+// uploaded commit of this node.
+func (r *storeRepair) demoteUndoneWrites(operation *evidence.Operation, header *commit.Header, stored *merge.Record) {
+	for reference, write := range operation.Writes {
+		if isUndoneLater(stored, &write, header) {
+			delete(operation.Writes, reference) // the policy max would show it even if it were pending
+		} else if r.precedesReturn(&write, header, stored) {
+			write.Priority = commit.Pending
+			operation.Writes[reference] = write
+		}
+	}
+}
+
+// isUndoneLater reports whether a version of stored undoes write, of the commit with header. An earlier one does not count, since write can undo that in turn.
+func isUndoneLater(stored *merge.Record, write *commit.Write, header *commit.Header) bool {
+	later := merge.Record{Versions: slices.DeleteFunc(slices.Clone(stored.Versions), func(version merge.Version) bool { return version.Clock <= header.Clock })}
+	return later.HasUndone(write.Column, cmp.Or(write.Origin, header.Dot))
+}
+
 // precedesReturn reports whether write, of the commit with header, deletes a row of stored that a later revert or resolution has returned. That
 // has probably undone this deletion, but nothing records it.
 func (r *storeRepair) precedesReturn(write *commit.Write, header *commit.Header, stored *merge.Record) bool {
@@ -155,23 +187,34 @@ func (r *storeRepair) precedesReturn(write *commit.Write, header *commit.Header,
 	})
 }
 
-// supersedeReplacedMaxima makes operation supersede, under the policy max, each version of stored that the damaged store's base included and its
-// record no longer had. The policy would show it in place of a lower value, without a conflict. table can be nil.
-func (r *storeRepair) supersedeReplacedMaxima(operation *evidence.Operation, table *schema.Table, lost *lostRecord, stored *merge.Record) {
+// supersedeReplacedVersions makes operation supersede the versions that the damaged store's base included and its record no longer had, where they
+// would outrank it: a value under the policy max, and the deletion of a row that it returns. They are in stored, or of the node's own commits. table can be nil.
+func (r *storeRepair) supersedeReplacedVersions(operation *evidence.Operation, table *schema.Table, lost *lostRecord, stored *merge.Record) {
 	if table == nil || lost.origins == nil {
 		return
 	}
-	for _, write := range operation.Writes {
-		if column := merge.FindColumn(table, write.Column); column == nil || column.Policy != schema.PolicyMax || write.Priority == commit.Pending {
+	for reference, write := range operation.Writes {
+		written, column := toVersion(reference, write), merge.FindColumn(table, write.Column)
+		isReturn := write.Column == commit.PresenceColumn && !written.IsDeletion() && !write.Origin.IsZero() && lost.origins[getVersionOrigin(&written)]
+		if !isReturn && (column == nil || column.Policy != schema.PolicyMax) || write.Priority == commit.Pending {
 			continue
 		}
-		for _, version := range stored.GetRegister(write.Column) {
+		candidates := stored.GetRegister(write.Column)
+		if !r.evidence.IsOwnEpoch(reference.ID.Dot.Epoch) { // an own commit names what it has superseded
+			candidates = slices.Concat(candidates, lost.ownVersions)
+		}
+		for _, version := range candidates {
 			isSalvagedCopy := version.Kind == commit.KindWrite && r.lostRows.base.Covers(version.GetOrigin())
-			if version.Generation == write.Generation && (isSalvagedCopy || r.lostRows.base.Covers(version.Dot)) && !lost.origins[getOriginReference(&version)] {
+			if version.Column == write.Column && version.Generation == write.Generation && (!isReturn || version.IsDeletion()) &&
+				(isSalvagedCopy || r.lostRows.base.Covers(version.Dot)) && !lost.origins[getVersionOrigin(&version)] {
 				operation.Supersedes[version.GetReference()] = true
 			}
 		}
 	}
+}
+
+func toVersion(reference commit.Reference, write commit.Write) merge.Version {
+	return merge.Version{Column: write.Column, Stamp: merge.Stamp{Dot: reference.ID.Dot}, Ordinal: reference.ID.Ordinal, Priority: write.Priority, Value: write.Value, Annotation: write.Annotation}
 }
 
 // isSalvagedWith reports whether stored shows that a repair has repeated write, of the commit with header, or a later state of its record.

@@ -54,6 +54,20 @@ func (p *parentSet) isUnchecked(key *schema.ForeignKey, childKey []byte) bool {
 	})
 }
 
+// meansWithheldInsert reports whether the unchecked reference of the row under childKey is to an insert of its parent that a download has replaced by another.
+func (p *parentSet) meansWithheldInsert(key *schema.ForeignKey, childKey []byte) bool {
+	if !p.reader.isWholeKey || !p.isUnchecked(key, childKey) {
+		return false
+	}
+	child, parent := p.loadShownRow(key.Child, childKey), p.loadShownRow(key.Parent, p.reference)
+	return parent != nil && slices.ContainsFunc(child.ListReferenceVersions(key), func(reference merge.Version) bool {
+		if slices.Contains(reference.Marks.GetList(), merge.MarkOwnParent(key)) {
+			return !slices.Contains(parent.GetTags(), merge.GetEpochTag(reference.GetOrigin().Epoch))
+		}
+		return !child.ListParentTagsOf(&reference, key, parent).Intersects(parent.GetTags())
+	})
+}
+
 // RecheckOrphans checks each open foreign_key conflict again. It follows a download, which can take a reference out of the tail without changing its row.
 func (d *Delta) RecheckOrphans(pool concurrent.Pool) error {
 	var tasks []constraintTask

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"slices"
 
+	"meshdb/internal/model/commit"
 	"meshdb/internal/model/merge"
 	"meshdb/internal/model/schema"
 	"meshdb/internal/storage/kv"
@@ -65,6 +66,8 @@ func (p *parentSet) checkScopedChild(key *schema.ForeignKey, childKey []byte, ma
 	conflict, isAccepted := GetForeignKeyConflict(key), marks.AcceptsParent(key, p.reference, p.identities)
 	verdict, isPartial := p.findVerdict(key.Child, childKey, marks, conflict, p.reference)
 	switch {
+	case verdict == nil && isAccepted && !isPartial && p.hasVerdicts && p.meansWithheldInsert(key, childKey):
+		report(key.Child).require(conflict, p.reference, childKey, suffixUncertainParent)
 	case verdict == nil || isAccepted && !isPartial && !p.hasVerdicts:
 		isParentKnown := isAccepted || p.reader == nil || p.reader.isWholeKey && p.hasDeletedParent(key, marks) || p.isUnchecked(key, childKey)
 		return isPartial || !isParentKnown
@@ -76,14 +79,20 @@ func (p *parentSet) checkScopedChild(key *schema.ForeignKey, childKey []byte, ma
 	return true
 }
 
-// hasDeletedParent reports whether the record at the referenced primary key is a tombstone, or has deleted the row that marks mean.
+// hasDeletedParent reports whether the record at the referenced primary key is a tombstone, has a guard or key update of the tail, or has deleted the
+// row that marks mean.
 func (p *parentSet) hasDeletedParent(key *schema.ForeignKey, marks merge.ReferenceMarks) bool {
 	encoded := p.reader.Cursor.Lookup(p.reference)
-	if len(p.identities) == 0 {
-		return merge.IsTombstoneEncoding(encoded)
+	if encoded == nil || len(p.identities) == 0 && merge.IsTombstoneEncoding(encoded) {
+		return encoded != nil
 	}
 	var record merge.Record
 	p.err = cmp.Or(p.err, DecodeRow(&record, &p.source, key.Parent.ID, p.reference, encoded, SelectNoValues))
+	if len(p.identities) == 0 {
+		return p.source.IsInTail != nil && slices.ContainsFunc(record.Versions, func(version merge.Version) bool {
+			return (version.Column == commit.KeyColumn || version.HasFlag(merge.FlagRowless)) && p.source.IsInTail(version.GetOrigin())
+		})
+	}
 	return slices.ContainsFunc(record.ListGenerations(), func(generation uint32) bool {
 		row := record.SelectRow(generation)
 		return row.IsDeleted() && marks.AcceptsParent(key, p.reference, []uint32{row.GetIdentity(p.reference)})

@@ -133,3 +133,35 @@ func TestKeptOrphanLeavesItsConflictBeforeTheNextSync(t *testing.T) {
 	assert.Empty(t, laptop.Run(listOrphans))
 	laptop.Sync(server)
 }
+
+func TestUnsentChildIsListedUnderAnotherInsertOfItsParent(t *testing.T) {
+	for _, restarts := range []bool{false, true} { // a reference to an insert of its own epoch stores no tag
+		server, laptop := newClinic(t)
+		laptop.Run("INSERT INTO patients VALUES (3, 1, NULL, 'Ben');\nUPDATE patients SET clinic = 2 WHERE id = 3")
+		server.Run("INSERT INTO patients VALUES (3, 1, NULL, 'Cem')")
+		require.NoError(t, laptop.Upload(server))
+		if restarts {
+			laptop.CutPower()
+		}
+		laptop.Run("INSERT INTO visits VALUES (30, 3, 1, 'of Ben')")
+		laptop.Download(server)
+		require.Equal(t, []string{"Cem"}, laptop.Run("SELECT name FROM patients WHERE id = 3"))
+		assert.Equal(t, []string{"visits"}, laptop.Run(listOrphans), "restarts=%v", restarts)
+		laptop.GetDigest()
+		laptop.Sync(server)
+	}
+}
+
+func TestDownloadedChildIsListedIfTheTailHasRemovedItsParent(t *testing.T) {
+	for _, removal := range []string{"DELETE FROM patients WHERE id = 7", "UPDATE drugs SET id = 3 WHERE id = 2"} {
+		server, laptop := newClinic(t)
+		server.Run("UPDATE patients SET id = 7 WHERE id = 1;\nINSERT INTO drugs VALUES (2, 'iron')")
+		laptop.Sync(server)
+		laptop.Run(removal)
+		server.Run("INSERT INTO visits VALUES (11, 7, 2, 'new')")
+		laptop.Download(server)
+		assert.Equal(t, []string{"visits"}, laptop.Run(listOrphans), removal)
+		laptop.GetDigest()
+		laptop.Sync(server)
+	}
+}

@@ -168,3 +168,18 @@ func TestCascadeKeepsBothInsertsOfOnePatientsAllergyInScope(t *testing.T) {
 	laptop.Sync(server)
 	assert.Equal(t, []string{"update|allergies|[5, \"nuts\"]|severity"}, listConflicts(laptop))
 }
+
+func TestCopyOfInsertedClinicDoesNotOutlastTransfer(t *testing.T) {
+	server, laptop := newClinic(t)
+	other, south := scopetest.NewServer(t, "other"), scopetest.NewLaptop(server, "second", "south")
+	south.Run("INSERT INTO patients VALUES (3, 2, NULL, 'twin')")
+	other.CatchUp(server.Node)
+	other.Run("UPDATE drugs SET name = 'later';\nINSERT INTO patients VALUES (3, 1, NULL, 'Ben')")
+	server.CatchUp(other.Node)
+	south.Sync(server)
+	server.Run("UPDATE patients SET clinic = 4 WHERE id = 3")
+	other.Run("UPDATE patients SET clinic = 3 WHERE id = 3;\nINSERT INTO visits VALUES (30, 3, 1, 'secret note')")
+	server.CatchUp(other.Node)
+	laptop.Sync(server)
+	requireNoSecret(t, laptop)
+}

@@ -62,6 +62,11 @@ func (p *fleetPair) hasBeenOutside(key [2]string, clinic string) bool {
 	for _, parent := range p.newParents[key] {
 		entities = append(entities, parent.entity)
 	}
+	for _, written := range p.values {
+		if written.row.listLineage()[0] == key && slices.Contains(p.entitiesByKey[key], written.row.entity) {
+			entities = append(entities, p.listEntities(written.row)...) // an ancestor can have got another parent
+		}
+	}
 	return slices.ContainsFunc(p.grants, func(granted *grant) bool {
 		return granted.clinic != clinic && slices.ContainsFunc(entities, func(entity string) bool { return p.findEntity(entity) == p.findEntity(granted.entity) })
 	})

@@ -24,11 +24,11 @@ type fleetPair struct {
 // A statement that the scoped laptop refuses runs in neither fleet, and checkBlindWrite takes one that depends on outside records. The servers sync
 // before a laptop changes between them, because a full laptop would carry their commits.
 func TestScopedAndFullLaptopsGiveEqualResults(t *testing.T) {
-	runSeeds(t, []uint64{18, 26, 35, 242, 364, 385, 537, 556, 621, 1139, 4219, 500052, 500094, 510024, 510249, 510404, 520140}, func(t *testing.T, seed uint64) { runPairHistory(t, seed, false) })
+	runSeeds(t, []uint64{18, 26, 35, 242, 364, 385, 537, 556, 621, 1139, 4219, 500052, 500094, 510024, 510249, 510404, 520140, 530006}, func(t *testing.T, seed uint64) { runPairHistory(t, seed, false) })
 }
 
 func TestScopedAndFullLaptopsGiveEqualResultsWithCrossReferences(t *testing.T) {
-	runFewSeeds(t, []uint64{1, 3016, 200219, 400049, 400098, 510325, 520013, 520232}, func(t *testing.T, seed uint64) { runPairHistory(t, seed, true) })
+	runFewSeeds(t, []uint64{1, 3016, 200219, 400049, 400098, 510325, 520013, 520232, 540078}, func(t *testing.T, seed uint64) { runPairHistory(t, seed, true) })
 }
 
 func runPairHistory(t *testing.T, seed uint64, hasCrossReferences bool) {

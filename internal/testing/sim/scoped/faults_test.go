@@ -70,11 +70,11 @@ type faultHistory struct {
 }
 
 func TestPromisesHoldUnderFaults(t *testing.T) {
-	runSeeds(t, []uint64{10, 23, 55, 99, 191, 304, 332, 434, 533, 5390, 5492, 6580, 520136}, func(t *testing.T, seed uint64) { runFaultHistory(t, seed, false) })
+	runSeeds(t, []uint64{10, 23, 55, 99, 191, 304, 332, 434, 533, 5390, 5492, 6580, 520136, 530014}, func(t *testing.T, seed uint64) { runFaultHistory(t, seed, false) })
 }
 
 func TestPromisesHoldWithCrossReferences(t *testing.T) {
-	runFewSeeds(t, []uint64{1, 241, 1077, 100796, 100806, 300229, 520000}, func(t *testing.T, seed uint64) { runFaultHistory(t, seed, true) })
+	runFewSeeds(t, []uint64{1, 241, 1077, 100796, 100806, 300229, 520000, 530113, 530242, 540212}, func(t *testing.T, seed uint64) { runFaultHistory(t, seed, true) })
 }
 
 func runFaultHistory(t *testing.T, seed uint64, hasCrossReferences bool) {
@@ -95,6 +95,7 @@ func runFaultHistory(t *testing.T, seed uint64, hasCrossReferences bool) {
 	}
 	h.Run(time.Minute)
 	h.syncAll()
+	h.logWatchedRecords(h.fleet, "scoped")
 	h.checkLaptops()
 	for _, server := range h.servers[1:] {
 		storetest.RequireConverged(h.servers[0].Node, server.Node)

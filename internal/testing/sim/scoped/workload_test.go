@@ -315,5 +315,11 @@ func (w *workload) drawResolution(n *node) (_ statement, isFound bool) {
 				w.addNewParent([]shownRow{row}, row)
 			}
 		}
+		if fields[0] == "results" && fields[2] == "foreign_key" && action == "'keep'" { // the accepted visit can be an orphan, of its last patient
+			result := shownRow{table: "results", id: strings.Trim(fields[1], "[]")}
+			for _, note := range n.Run("SELECT v.note FROM results r JOIN visits v ON v.id = r.parent WHERE r.id = " + result.id) {
+				w.addNewParent([]shownRow{result}, w.values[note].row)
+			}
+		}
 	}}, true
 }
