@@ -109,3 +109,11 @@ func TestDumpKeepsFunctionsCheckOptionsAndFulltextIndexes(t *testing.T) {
 		require.Equal(t, "1", restored.queryText("SELECT find_note('Dressing')"))
 	}
 }
+
+func TestDumpWithoutCreateOptionsLoads(t *testing.T) {
+	f := newFixture(t)
+	f.loadClinic(f.clinic)
+	copied := f.connect(f.clinic, "copied")
+	f.runClient(f.clinic, "mariadb", f.runClient(f.clinic, "mariadb-dump", "", "--skip-opt", "--routines", "main"), "copied")
+	requireSameOutcomes(f.connect(f.clinic, "main"), copied, clinicQueries, false)
+}

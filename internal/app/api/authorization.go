@@ -6,6 +6,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 
 	"meshdb/internal/app/node"
+	"meshdb/internal/sql/engine"
 )
 
 // authorizer returns an error unless the authenticated caller may use a route.
@@ -51,6 +52,6 @@ func allowCaller(procedure string) authorizer {
 		if !c.privileges.CanCall(node.DefaultDatabase, procedure) {
 			return classForbidden.newError("account %s needs EXECUTE ON PROCEDURE %s.%s", c.account.Name, node.DefaultDatabase, procedure)
 		}
-		return nil
+		return engine.CheckWritable()
 	}
 }

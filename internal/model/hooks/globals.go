@@ -7,6 +7,7 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression/function"
+	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/go-mysql-server/sql/variables"
 	vitesslog "github.com/dolthub/vitess/go/vt/log"
 	"github.com/sirupsen/logrus"
@@ -57,6 +58,13 @@ func InitializeVariables(added []sql.SystemVariable, initialValues map[string]an
 // SetVariableValidator makes each assignment of the system variable name fail with the error of validate.
 func SetVariableValidator(name string, validate func(*sql.Context, sql.SystemVariableScope, sql.SystemVarValue) error) {
 	findVariable(name).NotifyChanged = validate
+}
+
+// AddSetMembers lets a system variable of a SET type have further members.
+func AddSetMembers(name string, members ...string) {
+	variable := findVariable(name)
+	declared := variable.Type.(interface{ UnderlyingType() sql.Type }).UnderlyingType().(sql.SetType)
+	variable.Type = types.NewSystemSetType(name, declared.Collation(), slices.Concat(declared.Values(), members)...)
 }
 
 func findVariable(name string) *sql.MysqlSystemVariable {

@@ -204,9 +204,46 @@ func findAutoIncrementPosition(table *schema.Table) int {
 	return slices.IndexFunc(table.Columns, func(column *schema.Column) bool { return column.AutoIncrement })
 }
 
-// PeekNextAutoIncrementValue returns the value that SHOW CREATE TABLE omits, so that a table's
-// definition reads alike on every node.
-func (t *table) PeekNextAutoIncrementValue(*sql.Context) (uint64, error) { return 1, nil }
+// PeekNextAutoIncrementValue returns 1, which information_schema shows as NULL, unless this node counts the table's keys from 1.
+func (t *table) PeekNextAutoIncrementValue(ctx *sql.Context) (uint64, error) {
+	nextKey, isCounting, err := t.findCounter(ctx)
+	if !isCounting {
+		return 1, err
+	}
+	return nextKey, err
+}
+
+// findCounter returns the AUTO_INCREMENT with which a copy of the table repeats no key that was counted from 1. isCounting is true if that
+// is this node's next key.
+func (t *table) findCounter(ctx *sql.Context) (nextKey uint64, isCounting bool, _ error) {
+	transaction, position := getTransaction(ctx), findAutoIncrementPosition(t.definition)
+	if position < 0 {
+		return 1, false, nil
+	} else if isTemporary(t.branchName) {
+		return transaction.temporaryTables[t.branchName].lastKey + 1, true, nil
+	}
+	source, err := transaction.open(ctx, t.branchName)
+	if err != nil {
+		return 1, false, err
+	}
+	reader := newKeyReader(source.Transaction, t.definition, position)
+	defer reader.close()
+	var upper []byte
+	if !t.definition.IsLocal {
+		upper = reader.encodeKey(autoincrement.FounderRangeEnd)
+	}
+	takenKey, err := reader.findTakenKeyBelow(upper)
+	countedKey, isCounting, countErr := transaction.provider.keys.GetLastCountedKey(t.definition.ID, t.definition.Columns[position].GeneratesBigintKeys(), t.definition.IsLocal)
+	return max(takenKey, countedKey) + 1, isCounting, cmp.Or(err, countErr)
+}
+
+// dumpedTable is a table in SHOW CREATE TABLE, which has the counter on every node.
+type dumpedTable struct{ declaredTable }
+
+func (t dumpedTable) PeekNextAutoIncrementValue(ctx *sql.Context) (uint64, error) {
+	nextKey, _, err := t.findCounter(ctx)
+	return nextKey, err
+}
 
 func (t *table) AutoIncrementSetter(*sql.Context) sql.AutoIncrementSetter { return ignoringSetter{} }
 

@@ -117,7 +117,7 @@ func showAsStored(stored *sql.ColumnDefaultValue) *sql.ColumnDefaultValue {
 	return newShownDefault(strings.TrimSuffix(text, ")"))
 }
 
-// CompleteShowCreateTable returns show with the checks and the VIRTUAL columns of its table.
+// CompleteShowCreateTable returns show with the checks, the AUTO_INCREMENT and the VIRTUAL columns of its table.
 func CompleteShowCreateTable(show *plan.ShowCreateTable) (sql.Node, error) {
 	resolved, isResolved := show.Child.(*plan.ResolvedTable)
 	if !isResolved {
@@ -135,7 +135,11 @@ func CompleteShowCreateTable(show *plan.ShowCreateTable) (sql.Node, error) {
 	for position, column := range columns {
 		column.Virtual = declared.definition.Columns[position].Virtual
 	}
-	return show.WithChecks(checks).(*plan.ShowCreateTable).WithTargetSchema(columns)
+	dumped := *resolved
+	dumped.Table = dumpedTable{declared}
+	show = show.WithChecks(checks).(*plan.ShowCreateTable)
+	show.UnaryNode = &plan.UnaryNode{Child: &dumped}
+	return show.WithTargetSchema(columns)
 }
 
 // getDefaultLabel returns the literal default of an ENUM or SET column as text. SHOW CREATE TABLE would

@@ -54,12 +54,15 @@ func (r keyReader) isPrimaryKey() bool {
 }
 
 // findHighestTakenKey returns the highest positive key for which isKeyTaken is true, or zero.
-func (r keyReader) findHighestTakenKey() (uint64, error) {
-	highest, err := r.findFirstKey(store.KeyRange{Lower: r.encodeKey(1), Reverse: true})
+func (r keyReader) findHighestTakenKey() (uint64, error) { return r.findTakenKeyBelow(nil) }
+
+// findTakenKeyBelow is findHighestTakenKey with a bound, which can be nil.
+func (r keyReader) findTakenKeyBelow(upper []byte) (uint64, error) {
+	highest, err := r.findFirstKey(store.KeyRange{Lower: r.encodeKey(1), Upper: upper, Reverse: true})
 	if err != nil || !r.isPrimaryKey() {
 		return highest, err
 	}
-	encoded, err := r.transaction.GetView().FindLastKey(r.table.ID)
+	encoded, err := r.transaction.GetView().FindLastKey(r.table.ID, upper)
 	if encoded == nil {
 		return highest, err
 	} else if decoded, isValid := value.DecodeKey(nil, encoded); isValid {

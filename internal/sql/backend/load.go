@@ -17,7 +17,6 @@ import (
 
 	"meshdb/internal/model/merge"
 	"meshdb/internal/model/schema"
-	"meshdb/internal/model/typing"
 	"meshdb/internal/model/value"
 	"meshdb/internal/storage/autoincrement"
 	"meshdb/internal/storage/store"
@@ -65,13 +64,21 @@ type Load struct {
 	fieldIndexes []int
 	fieldCount   int
 	defaults     []sql.Expression
+	rules        DefaultRules
 	inserted     *store.BulkInsert
 	// explicitIDs holds the AUTO_INCREMENT values of earlier records that keys could generate too.
 	explicitIDs map[uint64]bool
 }
 
+// DefaultRules makes a load evaluate a default as an INSERT does.
+type DefaultRules struct {
+	Prepare func(*sql.Context, sql.Expression) (sql.Expression, error)
+	// Evaluate fails if strict mode forbids a warning of the result of Prepare.
+	Evaluate func(*sql.Context, sql.Expression, sql.Row) (any, error)
+}
+
 // LoadRows writes records to a table of the current database, in the session's transaction. The result must be closed.
-func LoadRows(ctx *sql.Context, tableName string, columnNames []string, records iter.Seq2[Record, error]) (*Load, error) {
+func LoadRows(ctx *sql.Context, tableName string, columnNames []string, records iter.Seq2[Record, error], rules DefaultRules) (*Load, error) {
 	definition, branchName, err := findTableDefinition(ctx, ctx.GetCurrentDatabase(), tableName)
 	if err != nil {
 		return nil, err
@@ -81,7 +88,7 @@ func LoadRows(ctx *sql.Context, tableName string, columnNames []string, records 
 		return nil, err
 	}
 	transaction := getTransaction(ctx)
-	l := &Load{table: newTable(definition, branchName, false, zoneOffset, nil), provider: transaction.provider, explicitIDs: map[uint64]bool{}}
+	l := &Load{table: newTable(definition, branchName, false, zoneOffset, nil), provider: transaction.provider, explicitIDs: map[uint64]bool{}, rules: rules}
 	if l.source, err = transaction.openForWrite(ctx, branchName); err != nil {
 		return nil, err
 	}
@@ -173,6 +180,8 @@ func (l *Load) mapColumns(ctx *sql.Context, names []string) error {
 			})
 		if err != nil {
 			return err
+		} else if l.defaults[position], err = l.rules.Prepare(ctx, l.defaults[position]); err != nil {
+			return err
 		}
 	}
 	return nil
@@ -240,11 +249,13 @@ func (l *Load) evaluateDefault(ctx *sql.Context, position int, values []value.Va
 	column := l.table.definition.Columns[position]
 	var row sql.Row
 	if len(column.Default.Columns) > 0 {
+		values = slices.Clone(values)
+		l.table.definition.ComputeGeneratedContext(ctx, values)
 		if row, err = l.table.decodeRow(ctx, values); err != nil {
 			return nil, err
 		}
 	}
-	evaluated, err := (&typing.StoredExpression{Expression: l.defaults[position]}).Eval(ctx, row)
+	evaluated, err := l.rules.Evaluate(ctx, l.defaults[position], row)
 	if err != nil {
 		return nil, err
 	}

@@ -15,6 +15,7 @@ import (
 	"meshdb/internal/model/expression"
 	"meshdb/internal/model/typing"
 	"meshdb/internal/sql/backend"
+	"meshdb/internal/sql/planner"
 	"meshdb/internal/storage/store"
 )
 
@@ -40,9 +41,10 @@ func (s *Session) LoadRows(
 			return err
 		}
 		defer s.rollback()
-		s.transaction.Statement = backend.Statement{}
+		s.transaction.Statement = backend.Statement{IsReadOnly: s.isReadOnly(ctx)}
+		rules := backend.DefaultRules{Prepare: planner.PrepareDefault, Evaluate: s.evaluateStrictly}
 		var load *backend.Load
-		if load, loadErr = backend.LoadRows(ctx, table, columns, records); errors.Is(loadErr, backend.ErrHasInsertTrigger) {
+		if load, loadErr = backend.LoadRows(ctx, table, columns, records, rules); errors.Is(loadErr, backend.ErrHasInsertTrigger) {
 			if result.RowCount, loadErr = s.insertRecords(ctx, table, columns, records); loadErr != nil {
 				return nil
 			}
@@ -65,6 +67,22 @@ func (s *Session) LoadRows(
 		return err
 	})
 	return result, errors.Join(err, loadErr)
+}
+
+func (s *Session) evaluateStrictly(ctx *sql.Context, evaluated sql.Expression, row sql.Row) (result any, _ error) {
+	_, err := s.checkStrictWarnings(ctx, false, func() (_ resultSet, err error) {
+		result, err = evaluated.Eval(ctx, row)
+		return resultSet{}, err
+	})
+	return result, err
+}
+
+// CheckWritable fails after SET GLOBAL transaction_read_only = 1, as the statements of a new session do.
+func CheckWritable() error {
+	if _, setting, _ := sql.SystemVariables.GetGlobal(readOnlyVariable); setting == int8(1) {
+		return convertError(sql.ErrReadOnlyTransaction.New())
+	}
+	return nil
 }
 
 // insertRecords runs an INSERT, with its triggers, for each record, and leaves the transaction open.

@@ -74,6 +74,7 @@ func restrictVariables() {
 	}
 	refuseMembers("transaction_isolation", map[string]error{"SERIALIZABLE": errSerializable})
 	refuseMembers("tx_isolation", map[string]error{"SERIALIZABLE": errSerializable})
+	hooks.AddSetMembers("sql_mode", "NO_KEY_OPTIONS", "NO_TABLE_OPTIONS", "NO_FIELD_OPTIONS") // mariadb-dump --skip-opt sets them; SHOW CREATE TABLE stays complete
 	modeRefusals := map[string]error{}
 	for mode, alternative := range refusedModes {
 		modeRefusals[mode] = backend.NewUnsupportedError(mode, alternative)

@@ -199,7 +199,7 @@ func convertSourceColumns(ctx *sql.Context, insert *plan.InsertInto, project *pl
 			if err != nil {
 				return nil, identity, err
 			}
-			aligned, defaultIdentity, err := transform.Expr(ctx, collated, alignDefault)
+			aligned, defaultIdentity, err := alignDefault(ctx, insert, collated)
 			if err != nil {
 				return nil, identity, err
 			}
@@ -295,12 +295,4 @@ func getImplicitDefault(ctx *sql.Context, projection sql.Expression, column *sql
 		return nil
 	}
 	return expression.NewLiteral(getZero(column.Type), column.Type)
-}
-
-// alignDefault also gives a default the values that the other columns will store, instead of those that were written.
-func alignDefault(ctx *sql.Context, part sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
-	if field, ok := part.(*expression.GetField); ok && (typing.IsNumeric(field.Type(ctx)) || types.IsTime(field.Type(ctx))) {
-		return &rangeCheck{field, field.Type(ctx)}, transform.NewTree, nil
-	}
-	return typing.Align(ctx, part)
 }

@@ -142,7 +142,7 @@ func isStatelessOperator(candidate sql.Expression) bool {
 		*expression.Between, *expression.InTuple, *expression.HashInTuple, *plan.InSubquery, *plan.ExistsSubquery,
 		*expression.Arithmetic, *expression.UnaryMinus, *expression.Div, *expression.IntDiv, *expression.Mod, *expression.Convert,
 		*expression.SetField, ignoringAssignment, *expression.AutoIncrement, *expression.Wrapper, *sql.ColumnDefaultValue,
-		*operator.OuterValue, *operator.HashKey, *operator.SortedKey, *widenedSubqueryTest, *rangeCheck, *nearestValue:
+		*operator.OuterValue, *operator.HashKey, *operator.SortedKey, *widenedSubqueryTest, *rangeCheck, *nearestValue, *storedValue:
 		return true
 	default:
 		return typing.IsStateless(candidate)

@@ -42,10 +42,10 @@ func (r *RowReader) GetRow(key []byte) (*merge.Record, error) {
 	return &r.row, derive.DecodeRow(&r.row, &r.view.state, r.table, key, stored, derive.SelectAllValues)
 }
 
-// FindLastKey returns the highest primary key that a row of table has or had, or nil.
-func (v *View) FindLastKey(table commit.TableID) (key []byte, _ error) {
+// FindLastKey returns the highest primary key below upper that a row of table has or had, or nil. A nil upper is no bound.
+func (v *View) FindLastKey(table commit.TableID, upper []byte) (key []byte, _ error) {
 	rows := kv.NewPebbleCursor(v.state.Snapshot, kv.GetRowSpace(table))
-	if rows.SeekBelow(nil) {
+	if rows.SeekBelow(upper) {
 		key = bytes.Clone(rows.GetKey())
 	}
 	return key, rows.Close()
