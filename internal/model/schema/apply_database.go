@@ -56,7 +56,7 @@ func (e *editor) changeDatabase(change *Change) (err error) {
 		e.dropTablesOfDatabase(change)
 	case KindCreateObject:
 		if findMember(database.objects, change.NewObject.ID) == nil {
-			created := e.withSources(database, change.NewObject.withCollation(database.collation, e.isFoundedSinceFormat4()))
+			created := e.withSources(database, change.NewObject.withCollation(database.collation, e.isFoundedSinceFormat4()).withOrigin())
 			database.objects = addMember(database.objects, change.NewObject.ID, e.dot, created)
 			database.objects[len(database.objects)-1].target = findTriggerTarget(change.NewObject)
 		}

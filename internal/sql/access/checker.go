@@ -54,7 +54,7 @@ func CheckStatement(ctx *sql.Context, request Request, tree sqlparser.Statement)
 }
 
 func newScope(ctx *sql.Context, request Request) scope {
-	return scope{checker: &checker{ctx, request, map[viewKey]bool{}, []backend.TableIdentity{}}, databaseName: request.DatabaseName}
+	return scope{checker: &checker{ctx, request, map[viewKey]bool{}, []backend.TableIdentity{}, false}, databaseName: request.DatabaseName}
 }
 
 // CheckViews is CheckStatement for only the definitions of the views that tree uses. A name can have become that of a view since tree was authorized.
@@ -70,6 +70,7 @@ type checker struct {
 	// visitedViews also ends a cycle of views, which the plan builder reports.
 	visitedViews map[viewKey]bool
 	targets      []backend.TableIdentity
+	isExplained  bool
 }
 
 type viewKey struct {
@@ -252,6 +253,10 @@ func (s scope) checkNode(pointer reflect.Value) (err error) {
 		err = s.checkDatabase(node)
 	case *sqlparser.Show:
 		err = s.checkShow(node)
+	case *sqlparser.Explain:
+		s.isExplained = true
+	case *sqlparser.Analyze:
+		err = s.checkAnalysis(node)
 	case *sqlparser.ShowGrants:
 		err = s.checkShowGrants(node)
 	case *sqlparser.Call:
@@ -308,6 +313,10 @@ func (s scope) checkUse(read table, privilege sql.PrivilegeType) error {
 	}
 	if read.view == nil {
 		return nil
+	} else if s.isExplained {
+		if err := s.CheckExplainedView(read.databaseName, read.name); err != nil {
+			return err
+		}
 	}
 	inner := scope{checker: s.checker, databaseName: read.databaseName, definer: s.definer, hidesTemporaryTables: true}
 	if read.view.Definer != "" {

@@ -96,7 +96,7 @@ func (s scope) checkTrigger(definition *sqlparser.DDL) error {
 	return s.requirePrivileges(target, sql.PrivilegeType_Trigger)
 }
 
-// checkShow requires some privilege on a table or view that is described.
+// checkShow requires some privilege on a table or view that is described, and SHOW VIEW and SELECT for the text of a view.
 func (s scope) checkShow(show *sqlparser.Show) error {
 	if show.ShowTablesOpt != nil {
 		s.databaseName = cmp.Or(show.ShowTablesOpt.DbName, s.databaseName)
@@ -104,6 +104,26 @@ func (s scope) checkShow(show *sqlparser.Show) error {
 	shown, err := s.findTable(show.Table, sqlparser.TableIdent{})
 	if (shown.view != nil || shown.definition != nil) && !shown.isTemporary && !s.Account.HasAnyPrivilege(shown.databaseName, shown.name) {
 		return s.newDenial("SHOW", shown)
+	} else if kind := strings.ToLower(show.Type); shown.view != nil && (kind == "create view" || kind == "create table") {
+		return s.requirePrivileges(shown, sql.PrivilegeType_ShowView, sql.PrivilegeType_Select)
+	}
+	return err
+}
+
+// CheckExplainedView requires SHOW VIEW of the account itself, because a plan has the constants of each view.
+func (r Request) CheckExplainedView(databaseName, name string) error {
+	const errorViewNoExplain = 1345
+	if !r.Account.HasPrivilege(sql.PrivilegeType_ShowView, databaseName, name) {
+		return mysql.NewSQLError(errorViewNoExplain, "HY000", "EXPLAIN needs SHOW VIEW on each view that the statement reads, also through other views")
+	}
+	return nil
+}
+
+// checkAnalysis requires SELECT on the tables of ANALYZE TABLE.
+func (s scope) checkAnalysis(statement *sqlparser.Analyze) (err error) {
+	for _, name := range statement.Tables {
+		analyzed, findErr := s.findTable(name, sqlparser.TableIdent{})
+		err = cmp.Or(err, findErr, s.requirePrivileges(analyzed, sql.PrivilegeType_Select))
 	}
 	return err
 }

@@ -63,6 +63,7 @@ type Rewriter struct {
 	// expressionNames lists the common table expressions of the statement and of its expanded views.
 	expressionNames []string
 	viewCount       int
+	isExplained     bool
 	removals        []func()
 }
 
@@ -75,6 +76,7 @@ func (r *Rewriter) Close() {
 
 // RewriteStatement returns a copy of tree without AS OF.
 func (r *Rewriter) RewriteStatement(tree sqlparser.Statement) (sqlparser.Statement, error) {
+	_, r.isExplained = tree.(*sqlparser.Explain)
 	return rewriteTree(scope{Rewriter: r, databaseName: r.DatabaseName}, syntax.CopyTree(tree, nil))
 }
 
@@ -181,6 +183,10 @@ func (s scope) expandView(qualifier string, view *schema.StoredObject) (*sqlpars
 		return nil, mysql.NewSQLError(mysql.ERTooManyTables, "", "view %s refers to itself, or the statement exceeds the limit of %d views with AS OF", view.Name, maxViewCount)
 	} else if err := backend.CheckViewNames(qualifier, view); err != nil {
 		return nil, err
+	} else if s.isExplained {
+		if err := s.CheckExplainedView(qualifier, view.Name); err != nil {
+			return nil, err
+		}
 	}
 	databaseName, _ := backend.SplitDatabaseName(qualifier)
 	if _, present := findObjects(s.state.presentCatalog, databaseName, view.Name); present == nil || present.Statement != view.Statement {

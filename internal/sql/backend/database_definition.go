@@ -32,7 +32,18 @@ func IsSystemTable(name string) bool {
 // GetViewStatement returns the CREATE VIEW that go-mysql-server binds for a view of databaseName. The binder finds that database in the view's name.
 func GetViewStatement(ctx *sql.Context, databaseName string, view *schema.StoredObject) string {
 	text := syntax.ReadDefinition(convertView(view).CreateViewStatement, getParserOptions(view)).QualifyName(databaseName).String()
+	if GetCurrentUser(view) != "" {
+		text = syntax.MarkDefiner(text)
+	}
 	return syntax.MarkCollation(text, GetObjectCollation(ctx, view))
+}
+
+// GetCurrentUser returns the Definer that CURRENT_USER() means in view. It is empty for the caller, as in each view of formats 1 to 4.
+func GetCurrentUser(view *schema.StoredObject) string {
+	if !view.HasResolvedNames {
+		return ""
+	}
+	return view.Definer
 }
 
 // GetDatabaseCollation returns the default collation of a database.

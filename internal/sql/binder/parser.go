@@ -42,6 +42,9 @@ var Parse typing.ParseFunc = func(
 		return nil, parsedText, remainder, err
 	}
 	if definition, ok := statement.(*sqlparser.DDL); ok && definition.ViewSpec != nil {
+		if syntax.HasDefinerMarker(query) {
+			syntax.ApplyViewDefiner(definition.ViewSpec, definition.ViewSpec.Definer)
+		}
 		syntax.ApplyViewCollation(ctx, definition.ViewSpec, syntax.ReadCollationMarker(query))
 	}
 	return RewriteStatement(statement), parsedText, remainder, nil

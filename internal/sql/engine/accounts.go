@@ -37,6 +37,7 @@ type AccountRegistry interface {
 // accounts keeps go-mysql-server's grant tables equal to the registry's settings plus this node's root.
 type accounts struct {
 	registry     AccountRegistry
+	store        *store.Store
 	grants       *mysql_db.MySQLDb
 	rootPassword string
 	passwords    passwordVerifier
@@ -53,6 +54,7 @@ type accounts struct {
 	loadedSettings atomic.Pointer[accountSettings]
 	// indirectPrivileges holds what each account gets from the roles of its roles, which go-mysql-server does not follow.
 	indirectPrivileges atomic.Pointer[map[accountName]mysql_db.PrivilegeSet]
+	voidGrants         atomic.Pointer[voidGrants]
 	// loadedGeneration is one more than the registry's generation that the tables reflect, or zero.
 	loadedGeneration atomic.Uint64
 	// loadCount changes after every change of the grant tables.
@@ -62,7 +64,7 @@ type accounts struct {
 func newAccounts(options Options, grants *mysql_db.MySQLDb, afterLoad func()) *accounts {
 	grants.SetPersister(&mysql_db.NoopPersister{})
 	return &accounts{
-		registry: options.Accounts, grants: grants, rootPassword: options.RootPassword, nodeName: options.Store.GetOptions().Node,
+		registry: options.Accounts, store: options.Store, grants: grants, rootPassword: options.RootPassword, nodeName: options.Store.GetOptions().Node,
 		isScoped:  options.Store.GetOptions().IsScoped,
 		afterLoad: afterLoad, parsedGrants: grantCache{}, changeLock: semaphore.NewWeighted(1),
 	}
@@ -70,7 +72,7 @@ func newAccounts(options Options, grants *mysql_db.MySQLDb, afterLoad func()) *a
 
 // refresh reloads the grant tables if a commit may have changed an account.
 func (a *accounts) refresh() error {
-	if a.loadedGeneration.Load() == a.registry.GetAccountGeneration()+1 {
+	if a.loadedGeneration.Load() == a.registry.GetAccountGeneration()+1 && a.hasCurrentVoidGrants() {
 		return nil
 	}
 	a.mutex.Lock()
@@ -80,14 +82,15 @@ func (a *accounts) refresh() error {
 
 func (a *accounts) loadLocked() error {
 	generation := a.registry.GetAccountGeneration()
-	if a.loadedGeneration.Load() == generation+1 { // each statement that has waited for the mutex gets here
+	if a.loadedGeneration.Load() == generation+1 && a.hasCurrentVoidGrants() { // each statement that has waited for the mutex gets here
 		return nil
 	}
 	settings, err := a.registry.ListAccountSettings()
 	if err != nil {
 		return err
 	}
-	completed := accountSettings(settings)
+	void := accountSettings(settings).collectRoutineGrants(a.parsedGrants).findVoidGrants(getLatestCatalog(a.store))
+	completed := void.removeFrom(settings)
 	if a.isScoped {
 		if completed, err = completed.addWithheldAccounts(a.parsedGrants); err != nil {
 			return err
@@ -120,6 +123,7 @@ func (a *accounts) loadLocked() error {
 	a.loadedSettings.Store(new(accountSettings(settings)))
 	a.indirectPrivileges.Store(new(collectIndirectPrivileges(reader, users)))
 	a.loadCount.Add(1)
+	a.voidGrants.Store(void)
 	a.loadedGeneration.Store(generation + 1)
 	return nil
 }

@@ -3,7 +3,6 @@ package engine
 import (
 	"cmp"
 	"slices"
-	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/mysql_db"
@@ -12,6 +11,7 @@ import (
 
 	"meshdb/internal/sql/access"
 	"meshdb/internal/sql/backend"
+	"meshdb/internal/sql/syntax"
 )
 
 // This file says whose privileges a statement needs, and divides the checks between package access and go-mysql-server.
@@ -126,11 +126,11 @@ type sessionLogin struct {
 
 // parseDefiner takes the result of sqlparser.AccountName.String. MySQL's dumps name root at localhost, which is this node's root.
 func parseDefiner(definer string) accountName {
-	user, host, _ := strings.Cut(strings.TrimSuffix(strings.TrimPrefix(definer, "`"), "`"), "`@`")
+	user, host := syntax.SplitDefiner(definer)
 	if user == RootAccount {
 		return rootAccountName
 	}
-	return accountName{strings.ReplaceAll(user, "``", "`"), strings.ReplaceAll(host, "``", "`")}
+	return accountName{user, host}
 }
 
 // setDefiner records the account of a new view or trigger. Only SUPER allows a DEFINER clause to name another. Without it, the
@@ -177,9 +177,15 @@ func (s *sessionState) CanSeeDatabase(databaseName string) bool {
 
 var _ backend.ObjectSession = (*sessionState)(nil)
 
-// procedureReaderPrivileges lists the privileges on a database of which any one shows the text of its procedures.
-var procedureReaderPrivileges = []sql.PrivilegeType{
-	sql.PrivilegeType_Select, sql.PrivilegeType_CreateRoutine, sql.PrivilegeType_AlterRoutine, sql.PrivilegeType_Execute,
+// canReadRoutines reports whether the account may see the text of the procedures and functions of a database.
+func (p Privileges) canReadRoutines(databaseName string) bool {
+	return slices.ContainsFunc([]sql.PrivilegeType{sql.PrivilegeType_Select, sql.PrivilegeType_CreateRoutine, sql.PrivilegeType_AlterRoutine},
+		func(privilege sql.PrivilegeType) bool { return p.HasPrivilege(privilege, databaseName, "") })
+}
+
+// canListRoutines reports whether SHOW CREATE accepts them. As in MySQL, their text is NULL with only EXECUTE.
+func (p Privileges) canListRoutines(databaseName string) bool {
+	return p.canReadRoutines(databaseName) || p.HasPrivilege(sql.PrivilegeType_Execute, databaseName, "")
 }
 
 // authorizationHandler leaves to go-mysql-server's handler, which it embeds, only the
@@ -201,9 +207,7 @@ func (h authorizationHandler) HandleAuth(ctx *sql.Context, state sql.Authorizati
 	case sqlparser.AuthType_PROCESS: // see processList.Processes
 		return nil
 	case sqlparser.AuthType_SHOW_CREATE_PROCEDURE:
-		if slices.ContainsFunc(procedureReaderPrivileges, func(privilege sql.PrivilegeType) bool {
-			return privileges.HasPrivilege(privilege, cmp.Or(request.TargetNames[0], ctx.GetCurrentDatabase()), "")
-		}) {
+		if privileges.canListRoutines(cmp.Or(request.TargetNames[0], ctx.GetCurrentDatabase())) {
 			return nil
 		}
 		return sql.ErrPrivilegeCheckFailed.New(privileges.GetName())

@@ -32,6 +32,10 @@ type accountSession struct {
 	// cachedGeneration is the sum of the generation of branches and the accounts' loadCount that the cached privileges reflect.
 	cachedGeneration    uint64
 	privilegesByAccount map[accountName]Privileges
+	// grantedPrivileges lacks those that the account derives for its branches. It is nil without such a branch.
+	grantedPrivileges sql.PrivilegeSet
+	// isInLegacyProgram is true if triggerDefiner is that of a program of formats 1 to 4, in which CURRENT_USER() is the caller.
+	isInLegacyProgram bool
 	// triggerDefiner is the Definer of the running trigger, and newObjectDefiner that of the view or trigger that is being created.
 	triggerDefiner, newObjectDefiner string
 	isInTrigger                      bool
@@ -70,7 +74,11 @@ func (s *accountSession) SetPrivilegeSet(privileges sql.PrivilegeSet, counter ui
 			extended.UnionWith(indirect)
 		}
 		restrictSuper(extended)
-		for _, branchName := range s.engine.options.Branches.ListCreatedBy(s.engine.accounts.getBranchCreator(s.Client())) {
+		branchNames := s.engine.options.Branches.ListCreatedBy(s.engine.accounts.getBranchCreator(s.Client()))
+		if s.grantedPrivileges = nil; len(branchNames) > 0 {
+			s.grantedPrivileges = extended.Copy()
+		}
+		for _, branchName := range branchNames {
 			for _, database := range extended.GetDatabases() {
 				if name, ownBranchName := backend.SplitDatabaseName(database.Name()); ownBranchName == "" {
 					copyPrivileges(extended, database, name+"@"+branchName)

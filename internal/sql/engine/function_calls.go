@@ -159,6 +159,9 @@ func (c *functionCall) Eval(ctx *sql.Context, row sql.Row) (_ any, err error) {
 		return nil, errWritingFunction
 	}
 	defer s.enterProgram(ctx, cmp.Or(c.object.Definer, s.state.triggerDefiner), c.databaseName)()
+	if c.object.Definer != "" {
+		s.state.isInLegacyProgram = c.object.IsCollationAssumed
+	}
 	if err := c.authorizeBody(ctx); err != nil {
 		return nil, err
 	}

@@ -2,7 +2,6 @@ package engine
 
 import (
 	"cmp"
-	"slices"
 	"strings"
 	"time"
 
@@ -35,6 +34,10 @@ func (s *Session) changeFunction(ctx *sql.Context, text string, definition *sqlp
 		return err
 	}
 	privileges, exists, isCreation := s.state.getActivePrivileges(), database.GetObject(schema.ObjectFunction, name) != nil, definition.Action == sqlparser.CreateStr
+	var origin schema.ID // as in MariaDB, CREATE OR REPLACE keeps the grants
+	if exists {
+		origin = database.GetObject(schema.ObjectFunction, name).Origin
+	}
 	isDrop := !isCreation || exists && definition.OrReplace
 	switch {
 	case databaseName == "":
@@ -49,10 +52,10 @@ func (s *Session) changeFunction(ctx *sql.Context, text string, definition *sqlp
 			return err
 		}
 	}
-	return s.createFunction(ctx, databaseName, name, text)
+	return s.createFunction(ctx, databaseName, name, text, origin)
 }
 
-func (s *Session) createFunction(ctx *sql.Context, databaseName, name, text string) error {
+func (s *Session) createFunction(ctx *sql.Context, databaseName, name, text string, origin schema.ID) error {
 	mode := sql.LoadSqlMode(ctx)
 	program, err := routine.Compile(ctx, databaseName, text, mode)
 	if err != nil {
@@ -66,21 +69,20 @@ func (s *Session) createFunction(ctx *sql.Context, databaseName, name, text stri
 	}
 	object := schema.StoredObject{
 		Kind: schema.ObjectFunction, Name: name, Statement: syntax.ReadDefinition(text, mode.ParserOptions()).ReplaceAttributes("").String(), SQLMode: mode.String(),
+		Origin: origin,
 	}
 	return backend.CreateObject(ctx, databaseName, object, mysql.NewSQLError(errorRoutineExists, "42000", "FUNCTION %s already exists", name))
 }
 
-// canReadFunction reports whether the account may see the text of the functions of a database.
-func (s *Session) canReadFunction(databaseName string) bool {
-	return slices.ContainsFunc(procedureReaderPrivileges, func(privilege sql.PrivilegeType) bool {
-		return s.state.getActivePrivileges().HasPrivilege(privilege, databaseName, "")
-	})
+// CanReadRoutines implements planner.FunctionSession.
+func (s *sessionState) CanReadRoutines(databaseName string) bool {
+	return s.getActivePrivileges().canReadRoutines(databaseName)
 }
 
 func (s *Session) showFunction(ctx *sql.Context, name sqlparser.TableName) (resultSet, error) {
 	databaseName := cmp.Or(name.DbQualifier.String(), ctx.GetCurrentDatabase())
 	object, definition := backend.FindDefinition(ctx, databaseName, schema.ObjectFunction, name.Name.String())
-	if !s.canReadFunction(databaseName) {
+	if !s.state.getActivePrivileges().canListRoutines(databaseName) {
 		return resultSet{}, sql.ErrPrivilegeCheckFailed.New(s.state.getActivePrivileges().GetName())
 	} else if object == nil {
 		return resultSet{}, newUnknownFunctionError(name.Name.String())
@@ -88,6 +90,9 @@ func (s *Session) showFunction(ctx *sql.Context, name sqlparser.TableName) (resu
 	row := sql.Row{
 		object.Name, formatDumpedMode(object), definition.ReplaceAttributes(formatDumpedSecurity(object)).String(),
 		sql.CharacterSet_utf8mb4.Name(), object.Collation, backend.GetDatabaseCollation(ctx, databaseName).Name(),
+	}
+	if !s.state.CanReadRoutines(databaseName) {
+		row[2] = nil
 	}
 	return resultSet{
 		newTextColumns("Function", "sql_mode", "Create Function", "character_set_client", "collation_connection", "Database Collation"), sql.RowsToRowIter(row),
@@ -101,7 +106,7 @@ func (s *sessionState) ListFunctions(ctx *sql.Context, databaseName string) (fun
 		return nil, err
 	}
 	for _, object := range database.Objects {
-		isReadable := s.owner.canReadFunction(databaseName)
+		isReadable := s.CanReadRoutines(databaseName)
 		if object.Kind != schema.ObjectFunction || !isReadable && !s.getActivePrivileges().HasFunctionPrivilege(sql.PrivilegeType_Execute, databaseName, object.Name) {
 			continue
 		} else if found, _ := s.owner.findStoredFunction(ctx, databaseName, object.Name); found != nil {

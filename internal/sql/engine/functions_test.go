@@ -54,7 +54,7 @@ func TestFunctionPrivileges(t *testing.T) {
 	ada.requireError("SELECT get_fee(1)", 1370)
 	ada.requireError("CREATE OR REPLACE FUNCTION get_fee() RETURNS INT RETURN 1", 1142)
 	ada.requireError("CREATE DEFINER = root FUNCTION f() RETURNS INT RETURN (SELECT fee FROM fees); SELECT f()", 1142)
-	node.root.execute("DROP FUNCTION f")
+	node.root.execute("DROP FUNCTION f; GRANT EXECUTE ON FUNCTION main.f TO ada")
 	ada.requireRows("CREATE FUNCTION f() RETURNS INT RETURN (SELECT COUNT(*) FROM information_schema.columns WHERE table_name = 'fees'); SELECT f()", "0")
 }
 

@@ -77,7 +77,7 @@ func (p Privileges) AllowsHost(host string) bool {
 // HasPrivilege reports whether the account has a privilege on a table or, if table is empty, on all of database.
 func (p Privileges) HasPrivilege(privilege sql.PrivilegeType, database, table string) bool {
 	held := p.getPrivilegeSet()
-	return held.Has(privilege) || held.Database(database).Has(privilege) || held.Database(database).Table(table).Has(privilege) ||
+	return held.Has(privilege) || held.Database(database).Has(privilege) || table != "" && p.hasTablePrivilege(privilege, database, table) ||
 		privilege == sql.PrivilegeType_Super && held.HasDynamic(restrictedSuper)
 }
 

@@ -80,6 +80,8 @@ func (s *Session) correctDefinition(ctx *sql.Context, show *sqlparser.Show, resu
 	if object.Kind == schema.ObjectTrigger {
 		definition.CutTriggerOrder()
 		row[2] = definition.ReplaceAttributes(clauses).ConvertBlockComments().String()
+	} else if object.Kind == schema.ObjectProcedure && !s.state.CanReadRoutines(databaseName) {
+		row[2] = nil
 	}
 	return result, nil
 }

@@ -42,6 +42,8 @@ type compiledTrigger struct {
 	*routine.Program
 	err     error
 	definer string
+	// isLegacy is true for a trigger of formats 1 to 4.
+	isLegacy bool
 }
 
 func compileTriggers(ctx *sql.Context, databaseName string, objects []*schema.StoredObject) (*databaseTriggers, error) {
@@ -59,7 +61,7 @@ func compileTriggers(ctx *sql.Context, databaseName string, objects []*schema.St
 		index := syntax.FindTriggerIndex(earlier, program.Definition.TriggerSpec.Order, func(trigger compiledTrigger) string {
 			return trigger.Definition.TriggerSpec.TrigName.Name.String()
 		})
-		compiled.byTable[tableName] = slices.Insert(earlier, index, compiledTrigger{program, err, object.Definer})
+		compiled.byTable[tableName] = slices.Insert(earlier, index, compiledTrigger{program, err, object.Definer, object.IsCollationAssumed})
 	}
 	return compiled, nil
 }
@@ -128,6 +130,7 @@ func (s *Session) fireTriggers(ctx *sql.Context, target backend.TriggerTable, ti
 
 func (s *Session) fireTrigger(ctx *sql.Context, trigger compiledTrigger, target backend.TriggerTable, oldRow, newRow sql.Row) error {
 	defer s.enterProgram(ctx, trigger.definer, target.GetDatabaseName())()
+	s.state.isInLegacyProgram = trigger.isLegacy
 	s.triggers.activeTables = append(s.triggers.activeTables, target)
 	return trigger.FireTrigger(ctx, target, oldRow, newRow, routineRunner{session: s, program: trigger.Program, plans: s.triggers.plans, isTrigger: true})
 }
@@ -140,8 +143,10 @@ func (s *Session) enterProgram(ctx *sql.Context, definer, databaseName string) (
 	unlockWarnings := s.lockWarnings(ctx)
 	tables, functions, planRoot, rowWrappers := s.triggers.activeTables, s.triggers.activeFunctions, s.planRoot, s.rowWrappers
 	enclosingDefiner, wasInTrigger, wasInStatement, hadAssignedID := s.state.triggerDefiner, s.state.isInTrigger, s.isInStatement, s.hasAssignedInsertID
+	wasInLegacyProgram := s.state.isInLegacyProgram
 	s.state.triggerDefiner, s.state.isInTrigger, s.isInStatement = definer, true, true
 	return func() {
+		s.state.isInLegacyProgram = wasInLegacyProgram
 		unlockWarnings()
 		s.triggers.activeTables, s.triggers.activeFunctions, s.planRoot, s.rowWrappers = tables, functions, planRoot, rowWrappers
 		s.state.triggerDefiner, s.state.isInTrigger, s.isInStatement, s.hasAssignedInsertID = enclosingDefiner, wasInTrigger, wasInStatement, hadAssignedID

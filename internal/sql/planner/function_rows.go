@@ -14,6 +14,8 @@ import (
 type FunctionSession interface {
 	// ListFunctions returns those of a database that the account may see.
 	ListFunctions(ctx *sql.Context, databaseName string) ([]FunctionDescription, error)
+	// CanReadRoutines reports whether the account may see the text of the procedures and functions of a database.
+	CanReadRoutines(databaseName string) bool
 }
 
 // FunctionDescription describes a stored function.

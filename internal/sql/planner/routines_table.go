@@ -90,6 +90,9 @@ func (t *routinesTable) readProcedure(ctx *sql.Context, partition sql.Partition,
 	if position := t.Schema(ctx).IndexOfColName("collation_connection"); position >= 0 && len(listed) > 0 && object != nil {
 		listed[0][position] = object.Collation
 	}
+	if position := t.Schema(ctx).IndexOfColName("routine_definition"); position >= 0 && len(listed) > 0 && !ctx.Session.(FunctionSession).CanReadRoutines(databaseName) {
+		listed[0][position] = nil
+	}
 	return listed, err
 }
 

@@ -168,6 +168,7 @@ func (r *rewriter) parseView(name sqlparser.TableName) (*sqlparser.ViewSpec, *sq
 	}
 	view := tree.(*sqlparser.DDL).ViewSpec
 	syntax.QualifyWithBranch(&view.ViewExpr, name.DbQualifier.String())
+	syntax.ApplyViewDefiner(view, backend.GetCurrentUser(stored))
 	syntax.ApplyViewCollation(r.ctx, view, backend.GetObjectCollation(r.ctx, stored))
 	query, isSelect := view.ViewExpr.(*sqlparser.Select)
 	if !isSelect || strings.EqualFold(view.Algorithm, "temptable") || !isMergeable(query) {

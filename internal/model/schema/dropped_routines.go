@@ -1,0 +1,46 @@
+package schema
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+)
+
+// This file tells which procedures and functions have taken the grants on their name with them.
+
+// withOrigin sets the Origin of a routine that continues no other.
+func (o StoredObject) withOrigin() StoredObject {
+	if o.Kind == ObjectProcedure || o.Kind == ObjectFunction {
+		o.Origin = cmp.Or(o.Origin, o.ID)
+	}
+	return o
+}
+
+// ListDroppedRoutines returns the dropped routines with a name, apart from those that formats 1 to 4 dropped. Unless includesContinued is
+// set, it omits those that the present routine continues.
+func (c *Catalog) ListDroppedRoutines(databaseName string, kind ObjectKind, name string, includesContinued bool) (dropped []ID) {
+	var presentOrigin ID
+	if database := c.GetDatabase(databaseName); database != nil && database.GetObject(kind, name) != nil && !includesContinued {
+		presentOrigin = database.GetObject(kind, name).Origin
+	}
+	for _, database := range c.state.databases {
+		for _, object := range database.objects {
+			if routine := object.definition; routine.Kind == kind && strings.EqualFold(routine.Name, name) && strings.EqualFold(database.name, databaseName) &&
+				(object.isDropped || database.isDropped) && routine.Origin != presentOrigin && c.hasRevokingDrop(object.id) {
+				dropped = append(dropped, object.id)
+			}
+		}
+	}
+	slices.Sort(dropped)
+	return dropped
+}
+
+// hasRevokingDrop reports whether a change of format 5 or later has dropped a stored object, alone or with its database.
+func (c *Catalog) hasRevokingDrop(object ID) bool {
+	return slices.ContainsFunc(c.records, func(record Record) bool {
+		return slices.ContainsFunc(record.Changes, func(change Change) bool {
+			return slices.Contains(change.SeenObjects, object) ||
+				change.Kind == KindDropObject && change.SeenReplacements != nil && (change.Object == object || slices.Contains(change.Dependents, object))
+		})
+	})
+}

@@ -1,0 +1,146 @@
+package engine
+
+import (
+	"net"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"meshdb/internal/model/schema"
+	"meshdb/internal/storage/store/storetest"
+)
+
+func TestDroppedRoutineLosesItsGrants(t *testing.T) {
+	for kind, routine := range map[string]struct {
+		creation, call string
+		errorNumber    int
+	}{
+		"FUNCTION":  {"CREATE FUNCTION r() RETURNS INT RETURN ", "SELECT r()", 1370},
+		"PROCEDURE": {"CREATE PROCEDURE r() SELECT ", "CALL r()", 1142},
+	} {
+		t.Run(kind, func(t *testing.T) {
+			node, drop, grant := newTestNode(t), "DROP "+kind+" r; ", "GRANT EXECUTE ON "+kind+" main.r TO ada"
+			node.root.execute("CREATE TABLE t (id INT); CREATE USER ada; GRANT SELECT ON t TO ada; " + routine.creation + "1; " + grant)
+			peer, ada := node.newPeer(), node.openSession("ada", "main")
+			ada.requireRows(routine.call, "1")
+
+			node.root.execute(drop)
+			node.root.execute("CALL mesh_revert('" + node.root.getLastCommit() + "')")
+			ada.requireRows(routine.call, "1")
+
+			node.root.execute(drop + routine.creation + "2")
+			ada.requireError(routine.call, routine.errorNumber)
+			require.NotContains(t, node.root.execute("SHOW GRANTS FOR ada")[1], "EXECUTE")
+			node.root.execute(grant)
+			ada.requireRows(routine.call, "2")
+
+			peer.syncWith(node)
+			peer.root.execute(drop + routine.creation + "3")
+			node.root.execute(grant) // it is concurrent with the drop
+			node.syncWith(peer)
+			ada.requireError(routine.call, routine.errorNumber)
+
+			node.root.execute(grant + "; CALL mesh_branch('trial')")
+			node.openSession(RootAccount, "main@trial").execute(drop + routine.creation + "4")
+			ada.requireRows(routine.call, "3")
+			node.root.execute("CALL mesh_merge('trial')")
+			ada.requireError(routine.call, routine.errorNumber)
+		})
+	}
+}
+
+func TestRoutineKeepsItsGrants(t *testing.T) {
+	node := newTestNode(t)
+	node.root.execute("CREATE USER ada; CREATE FUNCTION f() RETURNS INT RETURN 1; CREATE PROCEDURE f() SELECT 0; GRANT EXECUTE ON FUNCTION main.f TO ada; " +
+		"DROP PROCEDURE f; CREATE OR REPLACE FUNCTION f() RETURNS INT RETURN 2")
+	ada := node.openSession("ada", "main")
+	ada.requireRows("SELECT f()", "2")
+	node.root.execute("CALL mesh_revert('" + node.root.getLastCommit() + "')")
+	ada.requireRows("SELECT f()", "1")
+
+	peer, migration := node.newPeer(), "DROP FUNCTION f; CREATE FUNCTION f() RETURNS INT RETURN 3"
+	node.root.execute(migration + "; GRANT EXECUTE ON FUNCTION main.f TO ada")
+	peer.root.execute(migration + "; CREATE OR REPLACE FUNCTION f() RETURNS INT RETURN 4")
+	node.syncWith(peer)
+	ada.requireRows("SELECT f()", "4")
+}
+
+func TestGrantDoesNotCoverOlderObjectOfBranch(t *testing.T) {
+	for name, testCase := range map[string]struct{ before, after string }{
+		"view for table":  {"", "RENAME TABLE patients TO records; CREATE VIEW patients AS SELECT id FROM records"},
+		"table for table": {"", "RENAME TABLE patients TO records; CREATE TABLE patients (id INT)"},
+		"dropped table":   {"", "DROP TABLE patients; CREATE TABLE patients (id INT)"},
+		"view for view": {
+			"RENAME TABLE patients TO records; CREATE VIEW patients AS SELECT * FROM records", "CREATE OR REPLACE VIEW patients AS SELECT id FROM records",
+		},
+		"table for view": {"RENAME TABLE patients TO records; CREATE VIEW patients AS SELECT * FROM records", "DROP VIEW patients; CREATE TABLE patients (id INT)"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			node := newTestNode(t)
+			node.root.execute("CREATE TABLE patients (id INT PRIMARY KEY, name TEXT); INSERT INTO patients VALUES (1, 'Ada'); CREATE TABLE visits (id INT); " +
+				"CREATE VIEW days AS SELECT id FROM visits; CREATE USER analyst; GRANT SELECT, INSERT ON visits TO analyst; GRANT SELECT ON days TO analyst; " +
+				"GRANT EXECUTE ON PROCEDURE main.mesh_branch TO analyst; " + testCase.before)
+			node.openSession("analyst", "main").execute("CALL mesh_branch('study')")
+			node.root.execute(testCase.after + "; GRANT SELECT, UPDATE ON patients TO analyst; CREATE OR REPLACE VIEW days AS SELECT id FROM visits; " +
+				"RENAME TABLE visits TO stays; GRANT SELECT, INSERT ON stays TO analyst")
+			analyst := node.openSession("analyst", "main@study")
+			for _, statement := range []string{"SELECT * FROM patients", "UPDATE patients SET id = 2", "SELECT * FROM patients AS OF NOW(6)", "SHOW COLUMNS FROM patients"} {
+				analyst.requireError(statement, 1142)
+			}
+			analyst.requireRows("INSERT INTO visits VALUES (7); SELECT * FROM days", "7")
+			node.root.execute("GRANT SELECT ON `main@study`.patients TO analyst")
+			analyst.requireRows("SELECT * FROM patients", "1 Ada")
+		})
+	}
+}
+
+func TestTextOfStoredObjectNeedsItsPrivilege(t *testing.T) {
+	node := newTestNode(t)
+	node.root.execute("CREATE TABLE t (id TEXT); CREATE VIEW inner_view AS SELECT CONCAT(id, 'secret') AS id FROM t; CREATE VIEW v AS SELECT id FROM inner_view WHERE id <> 'secret'; " +
+		"CREATE FUNCTION f() RETURNS TEXT RETURN 'secret'; CREATE PROCEDURE p() SELECT 'secret'; CREATE TRIGGER g BEFORE INSERT ON t FOR EACH ROW SET NEW.id = 'secret'; " +
+		"CREATE TABLE other (id INT); CREATE USER ada; GRANT SELECT ON v TO ada; GRANT INSERT ON t TO ada; GRANT EXECUTE ON main.* TO ada")
+	ada := node.openSession("ada", "main")
+	for statement, errorNumber := range map[string]int{
+		"SHOW CREATE VIEW v": 1142, "SHOW CREATE TABLE v": 1142, "EXPLAIN PLAN SELECT * FROM v": 1345, "EXPLAIN ANALYZE SELECT 1 FROM v": 1345, "ANALYZE TABLE other": 1142,
+	} {
+		ada.requireError(statement, errorNumber)
+	}
+	readers := []string{
+		"SHOW CREATE FUNCTION f", "SHOW CREATE PROCEDURE p", "SELECT * FROM information_schema.routines WHERE routine_name = 'f'",
+		"SELECT * FROM information_schema.routines WHERE routine_name = 'p'", "SELECT * FROM information_schema.views", "SELECT * FROM information_schema.triggers",
+		"SHOW CREATE TRIGGER g", "SHOW TRIGGERS", "SHOW CREATE VIEW v", "EXPLAIN PLAN SELECT * FROM v", "EXPLAIN PLAN SELECT * FROM v AS OF NOW(6)",
+	}
+	for _, statement := range readers {
+		rows, _ := ada.run(statement)
+		require.NotContains(t, strings.Join(rows, ""), "secret", statement)
+	}
+	ada.execute("DESCRIBE v")
+	node.root.execute("GRANT SHOW VIEW ON v TO ada")
+	ada.requireError("EXPLAIN PLAN SELECT * FROM v", 1345)
+	node.root.execute("GRANT SELECT, SHOW VIEW, TRIGGER ON main.* TO ada")
+	for _, statement := range readers {
+		require.Contains(t, strings.Join(ada.execute(statement), ""), "secret", statement)
+	}
+}
+
+func TestCurrentUserIsTheDefiner(t *testing.T) {
+	node := newTestNode(t)
+	node.root.execute("CREATE USER ada, bob; GRANT ALL ON main.* TO ada, bob; CREATE TABLE patients (account TEXT, client TEXT)")
+	node.openSession("bob", "main").execute("CREATE FUNCTION get_definer() RETURNS TEXT RETURN CONCAT(CURRENT_USER(), ' ', USER()); " +
+		"CREATE FUNCTION get_invoker() RETURNS TEXT SQL SECURITY INVOKER RETURN CURRENT_USER(); CREATE FUNCTION get_nested() RETURNS TEXT RETURN get_invoker(); " +
+		"CREATE TRIGGER g BEFORE INSERT ON patients FOR EACH ROW SET NEW.account = CURRENT_USER(), NEW.client = USER(); " +
+		"CREATE VIEW definers AS SELECT CURRENT_USER(), CURRENT_USER AS account, USER(); CREATE SQL SECURITY INVOKER VIEW invokers AS SELECT CURRENT_USER(); " +
+		"CREATE VIEW own AS SELECT * FROM patients WHERE account = CURRENT_USER() WITH CHECK OPTION")
+	node.createLegacyView("legacy", "SELECT CURRENT_USER()")
+	node.node.Write(func(writer *storetest.Writer) {
+		function := schema.StoredObject{Kind: schema.ObjectFunction, Name: "get_legacy", Statement: "CREATE FUNCTION get_legacy() RETURNS TEXT RETURN CURRENT_USER()", Definer: "`bob`@`%`"}
+		require.NoError(t, writer.ChangeSchema(schema.CreateObject(writer.GetTable("patients").DatabaseID, function)))
+	})
+	ada := node.openSession("ada", "main")
+	ada.requireRows("SELECT get_definer(), get_invoker(), get_nested(), get_legacy(), CURRENT_USER()", "bob@% ada@localhost ada@% bob@% ada@% ada@%")
+	ada.requireRows("SELECT `CURRENT_USER()` FROM definers", "bob@%")
+	ada.requireRows("SELECT * FROM definers, invokers, legacy", "bob@% bob@% ada@localhost ada@% ada@%")
+	ada.requireRows("INSERT INTO own VALUES ('', ''); UPDATE own SET client = CONCAT(client, ' ', CURRENT_USER()); SELECT * FROM own", "bob@% ada@localhost ada@%")
+	require.Equal(t, "10.1.2.3", getRemoteHost(&net.TCPAddr{IP: net.IPv4(10, 1, 2, 3)}))
+}
