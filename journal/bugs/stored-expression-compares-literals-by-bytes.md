@@ -13,6 +13,6 @@ A default gets that collation in each statement, since its result is stored.
 
 **Cost.** An earlier expression keeps its results, and its table's comment says so, for dumps. A migration with such an expression that ran under both formats gives two definitions.
 
-**Not fixed.** An import without triggers still computes a default in its connection's collation. It also took `'ß' IN ('ss', 'z')` for false.
+An import computed its defaults in its connection's collation until it took them from the planner too (`PrepareDefault`).
 
 **Test.** `TestStoredExpressionsCompareLikeAQuery`, `TestEarlierStoredExpressionKeepsBinaryLiterals`, and `generated_column_compares_literals_by_bytes.py`.

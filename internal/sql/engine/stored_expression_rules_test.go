@@ -21,7 +21,7 @@ func TestStoredExpressionsCompareLikeAQuery(t *testing.T) {
 			node := newTestNode(t)
 			node.root.execute(fmt.Sprintf(`SET NAMES utf8mb4 COLLATE %s; CREATE TABLE t (id INT, n INT PRIMARY KEY, g INT AS (%[2]s), d INT DEFAULT (%[2]s), KEY (g), CHECK (%[2]s));
 				INSERT INTO t (id, n) VALUES (1, 1); INSERT INTO t (id, n, d) VALUES (1, 2, DEFAULT), (1, 3, 0); UPDATE t SET d = DEFAULT WHERE n = 3`, collation, condition))
-			require.NoError(t, node.root.load("t", "id,n,d", "1,4,1"), condition)
+			require.NoError(t, node.root.load("t", "id,n", "1,4"), condition)
 			for _, session := range []testSession{node.root, node.newPeer().root} {
 				require.Equal(t, []string{"4 4"}, session.execute("SELECT COUNT(*), SUM(d) FROM t WHERE g = 1"), "%s, %s", condition, collation)
 			}
