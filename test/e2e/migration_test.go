@@ -95,7 +95,7 @@ func TestViewsAndTriggersReplicateWhileNodesAreApart(t *testing.T) {
 	group.requireRows("SELECT chart_id FROM audit", "4", "6")
 	group.requireRows("SELECT * FROM heavy", "3", "4", "5", "6")
 	group.requireRows("SELECT * FROM light", "1")
-	group.requireRows("SELECT kind, CAST(detail AS CHAR) LIKE '%number > 0%' FROM mesh_conflicts", "schema|1")
+	group.requireRows("SELECT kind, CAST(detail AS CHAR) LIKE '%`charts`.`number` > 0%' FROM mesh_conflicts", "schema|1")
 
 	south.runSQL("DROP TRIGGER log_chart; DROP VIEW light")
 	south.runCommand("resolve", "--kind", "schema", "keep")
