@@ -29,11 +29,13 @@ The first fix exempted every statement that names several rows, and the last tes
 lost a decrement through that: `SET free_beds = capacity - 1 WHERE id IN (1, 2) AND free_beds = 10` has the very shape of a guarded backfill. So the exemption is gone. Such a statement is both, and two equal results conflict, as in format 4. `SET x = IF(..., 1, x)` is no backfill, since it says to leave the cell.
 
 **Upserts.** `INSERT ... SELECT ... ON DUPLICATE KEY UPDATE` lost the default, and doubled a `sum`. It is now a backfill if it selects from a stored table and updates only added columns. An upsert of listed values is how applications save.
+The tester of locks, a model, still doubled a sum through `COALESCE(VALUES(x), 0)`, a view or a guard, and lost a recount that went through a staging table, since the rule looked for aggregates in the statement.
+Now only a value from the row itself counts once under `sum`, and every other pair conflicts.
 
 **Open.** The loop on another connection (`open/backfills`). It sends `SELECT`, then `UPDATE ... SET a = 0, b = 1 WHERE id = 1`, exactly as an application that saves a change of `b`. For the application, a write of `a` would hide a colleague's edit,
 which testers reported twice. Three facts were considered in place of the connection: that the process added the column, that no peer has confirmed the `ALTER TABLE`, and that the statement changes nothing.
 The first makes every save on a server a write until it restarts, the second misses a connected server, and the third misses the example.
 
-**Cost.** A backfill writes the rows that keep the default too, and conflicts with their concurrent deletion. Two nodes that fill a `sum` column with totals of the same rows get a conflict in each row that has a total; a bulk `keep` closes them.
+**Cost.** A backfill writes the rows that keep the default too, and conflicts with their concurrent deletion. Two nodes that fill a `sum` column from equal rows of another table get a conflict in each row that changes; a bulk `keep` closes them.
 
 **Test.** `testdata/backfills`.

@@ -39,7 +39,7 @@ func (t assignmentTracer) traceBackfills(assignments []sql.Expression) {
 		default:
 			return
 		}
-		if column.Policy == schema.PolicySum && t.mayBeRecount(operand) {
+		if column.Policy == schema.PolicySum && !t.readsOnlyOwnRow(operand, field) {
 			t.addColumn(definition, column)
 		}
 	})
@@ -50,25 +50,20 @@ func (t assignmentTracer) traceUpsertBackfills(assignments []sql.Expression, sou
 	if !slices.ContainsFunc(t.listTables(source), isReplicatedTable) || t.setsOriginalColumn(assignments) {
 		return
 	}
-	statement, sourceColumns := &getTransaction(t.ctx).Statement, t.listReadColumns(source)
-	t.visitAssignments(assignments, func(_ *expression.GetField, operand sql.Expression, target *table, column *schema.Column) {
-		readsCell := statement.computedColumns.contains(target.definition, column)
-		if isInsertedValue(operand) { // it always counts as computed
-			readsCell = sourceColumns.contains(target.definition, column)
-		}
-		if readsCell || !t.hasInput(operand) {
+	t.visitAssignments(assignments, func(field *expression.GetField, operand sql.Expression, target *table, column *schema.Column) {
+		if !t.hasInput(operand) || readsExistingCell(operand, field) {
 			return
 		}
-		statement.backfilledColumns.add(target.definition, column)
-		if column.Policy == schema.PolicySum && (t.mayBeRecount(operand) || t.hasTotal(source) || t.queryContains(source, isStoredFunctionCall)) {
+		if getTransaction(t.ctx).Statement.backfilledColumns.add(target.definition, column); column.Policy == schema.PolicySum {
 			t.addColumn(target.definition, column)
 		}
 	})
 }
 
-// isInsertedValue reports whether operand is VALUES(column), which conversions can enclose.
-func isInsertedValue(operand sql.Expression) bool {
-	return typing.IsInsertedValue(operand) || len(operand.Children()) == 1 && isInsertedValue(operand.Children()[0])
+// readsExistingCell reports whether operand, of ON DUPLICATE KEY UPDATE, has the field assigned outside VALUES().
+func readsExistingCell(operand sql.Expression, assigned *expression.GetField) bool {
+	return isFieldNamed(operand, assigned.Table(), assigned.Name()) ||
+		!typing.IsInsertedValue(operand) && slices.ContainsFunc(operand.Children(), func(child sql.Expression) bool { return readsExistingCell(child, assigned) })
 }
 
 func (t assignmentTracer) setsOriginalColumn(assignments []sql.Expression) (found bool) {
@@ -130,15 +125,15 @@ func (t assignmentTracer) isChosenByRow(assigned *expression.GetField, definitio
 	return (readsKey || readsData) && (isSoleAssignment || hasReadTable) || readsData && (hasAddedColumn || !t.selectsOneRow(assigned, definition))
 }
 
-// mayBeRecount reports whether operand can count or sum stored rows. Two such values must not count once, even in a migration: each node can have rows that the other lacks.
-func (t assignmentTracer) mayBeRecount(operand sql.Expression) bool {
-	return t.containsExpression(operand, func(inspected sql.Expression) bool {
+// readsOnlyOwnRow reports whether each input of operand is a column of the row of assigned. Any other can hold a total of rows that another node lacks,
+// so two equal values from it must not count once, even in a migration.
+func (t assignmentTracer) readsOnlyOwnRow(operand sql.Expression, assigned *expression.GetField) bool {
+	return !t.bindsVariables && !t.containsExpression(operand, func(inspected sql.Expression) bool {
 		switch inspected := inspected.(type) {
-		case *plan.Subquery:
-			return t.hasTotal(inspected.Query)
+		case *plan.Subquery, *expression.UserVar:
+			return true
 		case *expression.GetField:
-			source := t.findSource(inspected)
-			return source != nil && t.hasTotal(source)
+			return !strings.EqualFold(inspected.Table(), assigned.Table())
 		}
 		return isStoredFunctionCall(inspected)
 	})
