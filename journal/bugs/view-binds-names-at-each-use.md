@@ -21,3 +21,6 @@ enclosing table with the same alias. For a view of formats 1 to 4, a concurrent 
 An old view that had adapted to a schema change now fails with 1356.
 
 **Tests.** `TestViewKeepsItsResultAfterSchemaChanges`, `TestViewFailsWithoutItsColumn`, `TestLegacyViewOfUnknownMeaningFails`, `TestResolvedNamesChangeNoConformanceQuery`.
+
+**Regression.** The tester of locks, a model, found that a view which selects the inner side's column of `USING` and groups by its bare name grouped by the outer side's. Such a key is now stored as its position.
+That tester also showed two names that an added column still captures (`open/view_names`). Neither has a qualified form: one needs a derived table, and the other a new table alias. Not attempted.

@@ -43,6 +43,7 @@ var viewQueries = []string{
 	"SELECT id, d.dose_id FROM patients RIGHT JOIN doses d USING (id) ORDER BY id, dose_id",
 	"SELECT patients.*, drug FROM staff JOIN patients ON home = clinic LEFT JOIN doses d USING (`id`)",
 	"SELECT id, SUM(count) FROM patients JOIN doses USING (id) GROUP BY id HAVING id > 1 AND MAX(count) > 0",
+	"SELECT d.id, COUNT(*) FROM patients LEFT JOIN (SELECT * FROM doses WHERE id = 0) d USING (id) GROUP BY id",
 	"SELECT name, drug FROM patients p JOIN doses d ON d.id = p.id",
 	"SELECT name FROM patients WHERE EXISTS (SELECT * FROM staff WHERE account = 'nurse' AND home = clinic)",
 	"SELECT name, (SELECT COUNT(*) FROM staff WHERE home = clinic), NOT id, id IS NOT NULL, (clinic), -id /* sign */ + 1, 'a', 1 + 1 FROM patients",

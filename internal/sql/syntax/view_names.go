@@ -87,6 +87,18 @@ func (s *nameScope) findSelected(name string) (index int) {
 	return slices.IndexFunc(s.selected, func(column selectedColumn) bool { return strings.EqualFold(column.name, name) })
 }
 
+// groupsBySelected reports whether name, in GROUP BY, means an element of the select list: one that no table has, or the other side's column of USING.
+func (s *nameScope) groupsBySelected(name string) bool {
+	index, columns := s.findSelected(name), s.findColumns(name)
+	if index < 0 || s.hasIncompleteSource() {
+		return false
+	} else if selected := s.selected[index].syntax; len(columns) == 1 && selected != nil {
+		column, isColumn := selected.Expr.(*sqlparser.ColName)
+		return isColumn && column.Name.EqualString(name) && !column.Qualifier.IsEmpty() && !strings.EqualFold(column.Qualifier.Name.String(), columns[0].source.alias)
+	}
+	return len(columns) == 0
+}
+
 func (r *viewResolver) resolveQuery(query sqlparser.SelectStatement, parent *nameScope, use resultUse) ColumnNames {
 	switch query := query.(type) {
 	case *sqlparser.ParenSelect:
@@ -154,7 +166,7 @@ func (r *viewResolver) resolveSelect(query *sqlparser.Select, parent *nameScope,
 	}
 	r.resolveNames(query.Window, scope)
 	for _, key := range query.GroupBy {
-		if name := getUnqualifiedName(key); name != nil && scope.findSelected(name.Name.String()) >= 0 && len(scope.findColumns(name.Name.String())) == 0 && !scope.hasIncompleteSource() {
+		if name := getUnqualifiedName(key); name != nil && scope.groupsBySelected(name.Name.String()) {
 			r.replacements[r.indexes[name]] = " " + strconv.Itoa(scope.findSelected(name.Name.String())+1) + " "
 		} else {
 			r.resolveNames(key, scope)
