@@ -10,7 +10,10 @@ other full nodes differ, servers first, so the servers need not agree on anythin
 
 **Cost.** An invitation then draws about 130 to 625 keys instead of 8, by calculation. One in 16 pending invitations of an earlier release reads as having slots, of which its inviter has checked only the first.
 
-**Still open.** Two further servers share a slot with a probability of 1/8. Once the inviter knows 256 claims and proposals, an invitation has one slot again, since eight for each would
-exhaust the key space at about 3,000 members. The script `reused_invitation_repeats_keys_in_large_cluster` shows that.
+**Larger clusters.** At first an invitation had one slot again once the inviter knew 256 claims and proposals, which is about 128 members. The limit is now 1,024. In a model of the inviter's key space with 10,560
+invitations, the first 1,024 with slots, 27% of the keys remain as starts of a claim, against 42% before.
 
-**Tests.** `TestDisconnectedServersGiveEachInvitationDistinctRanges`; the script `reused_invitation_repeats_keys`.
+**Still open.** Beyond that limit there is one slot, and two servers that the inviter has not checked share one with a probability of 1/8. No rule ends this for every size. The servers cannot know of each other, so each pair
+of an invitation and a server needs its own keys, and 10,000 members with 100 servers leave 2,147 for each. `reused_invitation_repeats_keys_through_nine_servers` shows it.
+
+**Tests.** `TestDisconnectedServersGiveEachInvitationDistinctRanges` and `TestInvitationsOfSeveralHundredMembersHaveSlots`; the scripts `reused_invitation_repeats_keys` and `reused_invitation_repeats_keys_in_large_cluster`.

@@ -32,8 +32,8 @@ const (
 	// maxSlottedServerCount is the number of servers whose slots the inviter makes distinct. That takes 625 attempts on average.
 	maxSlottedServerCount  = 5
 	maxSlottedAttemptCount = 4 * maxProposalAttemptCount
-	// maxSlottedReservationCount, of claims and proposals, limits the slots to 6% of the key space.
-	maxSlottedReservationCount = 256
+	// maxSlottedReservationCount, of claims and proposals, limits the slots to a quarter of the key space.
+	maxSlottedReservationCount = 1024
 )
 
 func getProposal(invitationKey []byte) keyRange {

@@ -231,3 +231,15 @@ func TestDisconnectedServersGiveEachInvitationDistinctRanges(t *testing.T) {
 	}
 	require.Len(t, claims, 20*len(servers))
 }
+
+func TestInvitationsOfSeveralHundredMembersHaveSlots(t *testing.T) {
+	inviter, attemptCount := storetest.NewNode(t, "inviter"), 0
+	for index := range 600 {
+		require.NoError(t, ProposeRange(inviter.Store, fmt.Sprint("laptop", index), []string{"north", "south"}, func() []byte {
+			attemptCount++
+			return fmt.Append(nil, attemptCount)
+		}))
+		key := fmt.Append(nil, attemptCount)
+		require.False(t, getSlot(key, "north").overlaps(getSlot(key, "south")), "invitation %d", index)
+	}
+}

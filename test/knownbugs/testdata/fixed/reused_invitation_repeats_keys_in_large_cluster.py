@@ -1,6 +1,6 @@
 """A laptop joins through one server, inserts 8,192 patients, syncs and loses its disk. It does the same with the same invitation through a second server, which
 has not received the first enrolment. Neither made the invitation.
-The inviter has issued 256 others, so this one proposes no slot for each server. Both count from an offset below 8,192 in one range, so some patients share a key, in an `update` conflict.
+The inviter has issued 256 others. No two patients may share a key.
 
 CASE_CONTROL=1 uses a new invitation.
 """
