@@ -65,7 +65,9 @@ A collated primary key still stores its spelling in each row, and its index cann
 
 ## Open
 
-- A table with a collated primary key gets another ID under each version, so creating it under both formats gives two tables and a conflict.
+- A table with a collated primary key gets another ID under each version, so creating it under both formats gives two tables and a conflict. No choice of the ID ends that: formats 3 and 4 are both released, and give
+  the statement different IDs, so a later one can equal only one of them. Nor can a replay join the tables. An update names its row only by the weights of its own version, and `Straße` and `Strasse` are two rows under one and one row under the other.
+  The script `collated_key_of_two_formats_gives_two_tables` shows it.
 - A `CHECK` has no comment, so the table's comment carries the version of a `COLLATE` in a stored expression. Without that, a loaded dump changed a generated value from 0 to 1.
 - `ENUM` and `SET` keep version 1, by which the library finds their labels.
 - The accent and case levels of `_as_cs` take a byte for each character too.

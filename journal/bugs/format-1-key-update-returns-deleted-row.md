@@ -17,12 +17,10 @@ migrating process knew that the store was of format 1; now the batch that raises
 
 **Tests.** `TestUnsentKeyUpdateOfFormat1ConflictsWithDeletion`; the scripts `format_1_key_update_returns_deleted_row` and `*_skips_marking_of_format_1_key_update`.
 
-## Three faults that remain
+## A confirmed key update (open)
 
-Each opens a conflict that holds the row, and loses nothing. They are in `test/knownbugs/testdata/open/upgrades`.
+A prototype marked every retained commit of the node, confirmed or not. The third node's deletion then opened its conflict. But the server had inserted another row under the old key meanwhile, which the
+repeated deletion hid in a `delete` conflict. That takes only plain use, so it was not kept. A pending mark would hide nothing, but needs a new kind of conflict rule, and was not built.
+`confirmed_key_update_of_format_1_returns_deleted_row` shows the fault.
 
-| Script | Why no rule was found |
-|---|---|
-| `format_1_equal_key_update_conflicts` | The two updates are equal only if the deletion and the insert are one row, which is the guess rejected above. |
-| `merge_hides_format_1_insert` | The insert of format 1 reuses generation zero, and records not that it had seen the deletion. The merge's copy of that deletion must hide an insert that had not, and the two are equal versions. |
-| `upgrade_shows_reverted_value` | Ranking a revert of format 2 like a later one changes what stores of formats 2 to 4 show wherever one competes with a merge, and an upgrade must leave the tables as they are. |
+Three related faults open a conflict and lose nothing: [equal key updates](format-1-equal-key-update-conflicts.md), [the rank of an insert](merge-hides-format-1-insert.md) and [that of a revert](upgrade-shows-reverted-value.md).

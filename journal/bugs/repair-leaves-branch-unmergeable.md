@@ -9,5 +9,8 @@ A branch is a copy of the node, so `repair` now reads the branches' logs too. If
 Otherwise the node keeps a list of its lost and rewritten commits, and a branch that is based on one is refreshed with its references translated.
 `TestBranchMergesAfterARepairOfItsBase` in `test/e2e` covers both.
 
-The repair of a damaged node now also scans each branch's files; the time was not measured. A branch that an earlier release's repair
-stranded has no such list, and still cannot merge; its rows can be read and copied with SQL.
+The repair of a damaged node now also scans each branch's files; the time was not measured.
+
+A repair of format 2 kept no such list, but the message of each commit that it rewrote names the original. If the list does not account for a branch's missing base, `repair` now reads those messages
+from the node's own log, and refreshes the branch. The script `repair_of_format_2_strands_branch` shows that. If that repair rewrote no commit, or collection has pruned them, nothing tells the base from one
+that a peer still holds. Such a branch cannot merge; its rows can be read and copied with SQL.

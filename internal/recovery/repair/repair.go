@@ -121,7 +121,7 @@ func Prepare(ctx context.Context, options Options) (*Replacement, error) {
 func (r *storeRepair) buildReplacement() (err error) {
 	if r.Branch != nil {
 		r.evidence.AddBranchBase(r.Branch.Base)
-		if r.nodeHistory, err = loadHistory(r.Branch.Node); err != nil {
+		if r.nodeHistory, err = r.Branch.loadNodeHistory(r.ctx); err != nil {
 			return err
 		}
 	}
