@@ -16,16 +16,19 @@ A directory that was copied without `backup` did the same.
 It cannot tell those from its own, so a replacement keeps the earlier rule for a reported loss.
 Another tester then restored such a replacement from a copy, so that holds only while its directory was never copied (`restored_replacement_trusts_partial_witness.py`). `laptop_link_stops_replacement_server.py` shows it.
 
-**Cost.** With other servers out of reach, a restored node needs `accept-loss` even if a laptop has returned everything.
+**The only server.** It still took one laptop's word, since it has no other server to ask. A laptop with all commits and one with a part send the same messages, so without a healthy server, a backup, an empty store and
+any server now need every full member. An earlier attempt needed the scoped members too, which cannot return commits, and `restored_server_refuses_photo_to_scoped_nodes.py` never got SQL back.
+Applying the rule to a laptop whose loss a peer reports was tried as well: an ordinary `repair --peer` in a cluster without servers then left SQL refused. For that reason the sync inside a repair keeps the earlier rule too.
+A further report no longer discards the members that were asked, since each laptop with more commits would otherwise restart the round.
 
-**Attempts that were undone.** Two shapes stay open, in `test/knownbugs/testdata/open/restored_nodes`.
+**Cost.** With other servers or, if there is none, a full laptop out of reach, a restored node needs `accept-loss` even if a peer has returned everything.
 
-| Rule | Counterexample |
-|---|---|
-| The only server needs every member | It is the only complete rule: a laptop with all commits and one with a part send the same messages. But no restore then ends while one laptop is away, and `restored_server_refuses_photo_to_scoped_nodes.py` never got SQL back. |
-| A copied directory waits like a backup | A current directory has the same evidence after a move to another disk, a new machine ID, or a crash between the two writes that record its identity. An offline laptop would then refuse SQL. Two scripts with a copied server timed out. |
+**What a node cannot know.** `test/knownbugs/testdata/open/restored_nodes` has the first.
 
-A server that is a witness can likewise lack what only an unreachable member has.
+- A directory that was copied without `backup` knows that it is a copy, but not that its original went on. Take a stopped directory, copy it, and either delete the original or let it write and sync elsewhere. The copy's files, its machine and
+  the silence of its peers are equal in both runs, so it must answer in both or in neither. The first run is a move to another disk, which must take offline writes, and so it answers, like a restored disk image. An attempt to refuse
+  stopped SQL after each move, new machine ID, or crash between the two writes that record the directory's identity.
+- A healthy server, or the reporting peer of a laptop, can lack what only an unreachable member has. That run equals one in which the member has nothing more, and waiting for 600 laptops would end no restore.
 
-**Tests.** `TestLaptopIsAWitnessOnlyAfterEveryServer`, `TestStartAfterACommandHasEndedTheWaitAsksEveryServer`, `TestBackupAndCopyNeedAServerCheckAfterACommand`,
+**Tests.** `TestOnlyServerNeedsEveryFullNode`, `only_server_trusts_partial_witness.py`, `TestLaptopIsAWitnessOnlyAfterEveryServer`, `TestStartAfterACommandHasEndedTheWaitAsksEveryServer`, `TestBackupAndCopyNeedAServerCheckAfterACommand`,
 `TestAcceptedLossIsNotRenewedAfterARestart`, and `restored_node_trusts_partial_witness.py`.

@@ -52,6 +52,8 @@ func testRestoredBackupMerge(t *testing.T, fixtures string) {
 	member, restored := openCopy(t, fixtures, "staged-segments"), openCopy(t, fixtures, "backup")
 	member.syncWith(openCopy(t, fixtures, "clinic"))
 	restored.syncWith(member)
+	_, err := restored.AcceptLoss() // the other members of the fixtures stay away
+	require.NoError(t, err)
 	restored.execute("CALL mesh_merge('trial')")
 	require.Equal(t, "3 | staged-segments\n100 | edited after the merge\n101 | before the refresh\n102 | after the refresh\n103 | after the backup",
 		restored.execute(notesQuery))

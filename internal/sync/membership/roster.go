@@ -178,6 +178,11 @@ func (m *Roster) IsEnrolled(checked *Certificate) bool {
 	return found && bytes.Equal(recorded.GetLeaf().NodeKey, checked.NodeKey)
 }
 
+// IsUnknownNode reports whether checked is neither the founder's certificate nor has the key of an enrolment.
+func (m *Roster) IsUnknownNode(checked *Certificate) bool {
+	return !m.IsEnrolled(checked) && !bytes.Equal(m.enrolments[""].GetLeaf().NodeKey, checked.NodeKey)
+}
+
 // CheckCredentials refuses a verified chain that is revoked, or whose invitation another node has redeemed.
 func (m *Roster) CheckCredentials(checked *Chain) error {
 	leaf := checked.GetLeaf()

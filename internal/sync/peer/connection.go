@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -134,7 +135,7 @@ func (n *Network) startConnection(c *connection) (*connection, error) {
 	sent.HasLostCommits = n.hasLostCommitsLocked()
 	sent.IsTemporary, sent.RelayFault, c.sentRelayStatus.Fault = n.isTemporary, n.relayFault, n.relayFault
 	n.mutex.Unlock()
-	options, err := n.loadLinkOptions(c.member)
+	options, err := n.loadLinkOptions(c.Peer.GetLeaf())
 	err = errors.Join(err, c.BufferGreeting(sent), c.SetDeadline(time.Time{}))
 	if err == nil {
 		n.step(func(now time.Duration) { err = n.addConnectionLocked(now, c, options) })
@@ -155,7 +156,9 @@ func (n *Network) addConnectionLocked(now time.Duration, c *connection, options 
 	}
 	options.Member, options.IsOutbound, options.IsOneShot = c.member, c.isOutbound, c.isOneShot
 	options.AwaitsValues = c.isOneShot
-	options.Confirmed = append(options.Confirmed, n.getContactLocked(c.member).lost...)
+	if known := n.getContactLocked(c.member); bytes.Equal(known.nodeKey, c.Peer.GetLeaf().NodeKey) {
+		options.Confirmed = append(options.Confirmed, known.lost...)
+	}
 	options.IsSiteFallback = n.isFallback(c) && n.enforced.Addresses[c.member] != ""
 	options.IsPeerScoped, options.PeerBaseCommitCount = c.isPeerScoped(), uint64(n.contacts[c.member].confirmedCount)
 	c.link = n.machine.Connect(now, options)

@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"bytes"
 	"cmp"
 	"maps"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"meshdb/internal/model/causal"
 	"meshdb/internal/storage/commitlog"
 	"meshdb/internal/storage/kv"
+	"meshdb/internal/sync/membership"
 	"meshdb/internal/sync/replication"
 )
 
@@ -58,8 +60,9 @@ func (n *Network) loadConfirmed(member string) (confirmed causal.Vector, _ error
 	return confirmed, kv.MarkCorrupt(reader.Finish())
 }
 
-// loadLinkOptions returns the options of a new link that come from the last contact with member.
-func (n *Network) loadLinkOptions(member string) (options replication.LinkOptions, err error) {
+// loadLinkOptions returns the options of a new link that come from the last contact with the member of leaf.
+func (n *Network) loadLinkOptions(leaf *membership.Certificate) (options replication.LinkOptions, err error) {
+	member := leaf.Name
 	n.mutex.Lock()
 	if unsaved := n.getContactLocked(member).vectors; unsaved != nil && unsaved.link != nil {
 		options.Baselines = unsaved.link.ListBaselines()
@@ -67,6 +70,14 @@ func (n *Network) loadLinkOptions(member string) (options replication.LinkOption
 	if n.mutex.Unlock(); options.Baselines == nil {
 		encoded, _ := n.store.GetLocal(baselinesKeyPrefix + member) // without them the link sends whole vectors
 		options.Baselines = replication.DecodeBaselines(encoded)
+	}
+	// A node has lost nothing that an earlier one of its name had. A scoped node lacks enrolments, and needs its base from any server.
+	if !n.identity.IsScoped() && !leaf.IsScoped {
+		members, err := n.members.GetRoster()
+		options.IsPeerNew = err == nil && members.IsUnknownNode(leaf)
+		if contactKey := n.loadContactKey(member); contactKey != nil && !bytes.Equal(contactKey, leaf.NodeKey) {
+			return options, nil
+		}
 	}
 	options.Confirmed, err = n.loadConfirmed(member)
 	return options, err

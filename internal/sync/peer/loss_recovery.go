@@ -54,11 +54,12 @@ func (n *Network) recordCatchUpLocked(event readiness.CaughtUp) {
 		return
 	}
 	self := n.identity.GetName()
-	event.Cluster = readiness.Cluster{IsServer: members.Addresses[self] != "", OtherMembers: map[string]bool{}}
-	event.Cluster.IsReplacement = !n.wasCopied && members.CountReplacements()[self] > 0
+	event.Cluster = readiness.Cluster{IsServer: members.Addresses[self] != "", OtherMembers: map[string]bool{}, ScopedMembers: map[string]bool{}}
+	event.Cluster.IsRepair, event.Cluster.IsReplacement = n.isTemporary, !n.wasCopied && members.CountReplacements()[self] > 0
 	for name := range members.Newest {
 		if name != self && !members.IsRevoked(name) {
 			event.Cluster.OtherMembers[name] = members.Addresses[name] != ""
+			event.Cluster.ScopedMembers[name] = members.IsScoped(name)
 		}
 	}
 	n.applyReadinessEventLocked(event)

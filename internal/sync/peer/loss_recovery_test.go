@@ -46,17 +46,21 @@ func TestBackupWaitsForAWitness(t *testing.T) {
 		"link":   func(restored, peer *testNode) { restored.syncWith(peer) },
 		"bundle": func(restored, peer *testNode) { restored.sendBundle(peer); peer.sendBundle(restored) },
 	} {
-		t.Run("a peer with later commits, by "+transport, func(t *testing.T) {
+		t.Run("peers with parts of the later commits, by "+transport, func(t *testing.T) {
 			clinic := createFounder(t, "clinic")
-			holder, _, stale := clinic.addMember("holder"), clinic.addMember("absent"), clinic.addMember("stale")
+			holder, absent, stale := clinic.addMember("holder"), clinic.addMember("absent"), clinic.addMember("stale")
 			lost := clinic.writeNote(1)
 			holder.syncWith(clinic)
+			later := clinic.writeNote(2)
+			absent.syncWith(clinic)
 			restored := serveBackup(clinic, stale, Options{})
 			exchange(restored, stale)
 			require.NotNil(t, restored.network.GetLoss())
 			exchange(restored, holder)
+			require.NotNil(t, restored.network.GetLoss())
+			exchange(restored, absent)
 			restored.waitUntilLossEnds()
-			require.True(t, restored.GetGraph().Covers(lost))
+			require.True(t, restored.GetGraph().Covers(lost) && restored.GetGraph().Covers(later))
 		})
 		t.Run("all members, across a restart, by "+transport, func(t *testing.T) {
 			clinic := createFounder(t, "clinic")

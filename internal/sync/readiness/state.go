@@ -42,7 +42,7 @@ type Loss struct {
 	IsReported bool `json:"is_reported,omitempty"`
 	// WasEmpty is set if the store had no commit when the network started.
 	WasEmpty bool `json:"was_empty,omitempty"`
-	// AskedMembers are those that the node has caught up with since RecordedAt.
+	// AskedMembers are those that the node has caught up with since the Loss began.
 	AskedMembers []string `json:"asked_members,omitempty"`
 	// RecordedAt is when the node last learned of a loss.
 	RecordedAt time.Time `json:"recorded_at,omitzero"`
@@ -73,7 +73,7 @@ func (s State) Check(store StoreCondition) error {
 	case store.IsEmpty: // creating a cluster commits a database, so even its first node is empty only if its store was lost
 		return fmt.Errorf("%w: its first copy is incomplete; run `meshdb join` again, or `meshdb serve` with a --peer", ErrNotReady)
 	case s.Loss != nil:
-		return fmt.Errorf("%w: it has lost commits (%s); sync it with a server or, if there is no other, with a member that holds them, or run `meshdb accept-loss` to serve without them",
+		return fmt.Errorf("%w: it has lost commits (%s); sync it with a server or, if there is no other, with every full member, or run `meshdb accept-loss` to serve without them",
 			ErrNotReady, s.Loss.Reason)
 	case !s.HasAskedPeers:
 		return fmt.Errorf("%w: it is catching up with its peers; retry shortly", ErrNotReady)

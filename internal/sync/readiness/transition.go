@@ -33,7 +33,7 @@ func (e LossReported) apply(s State) State {
 	added := &Loss{Reason: e.Member + " holds commits that this node once had", Commits: e.Commits, NeedsSync: true, RecordedAt: e.At.Round(0)}
 	if previous := s.Loss; previous != nil {
 		added.Reason, added.NeedsWitness, added.WasEmpty = previous.Reason, previous.NeedsWitness, previous.WasEmpty
-		added.IsReported = previous.IsReported
+		added.IsReported, added.AskedMembers = previous.IsReported, previous.AskedMembers
 		added.Commits = slices.Concat(previous.Commits, e.Commits)
 		slices.SortFunc(added.Commits, causal.Dot.Compare)
 		added.Commits = slices.Compact(added.Commits)
@@ -73,8 +73,12 @@ type Cluster struct {
 	IsServer bool
 	// IsReplacement means that an earlier node had this one's name, and that WasCopied is false. Peers report that node's commits as lost.
 	IsReplacement bool
+	// IsRepair means that the store is the replacement which a repair fills. The damaged files name what it had.
+	IsRepair bool
 	// OtherMembers tells for each other member that is not revoked whether it is a server.
 	OtherMembers map[string]bool
+	// ScopedMembers has those of OtherMembers that hold only a scope.
+	ScopedMembers map[string]bool
 }
 
 func (e CaughtUp) apply(s State) State {
@@ -94,19 +98,21 @@ func (e CaughtUp) apply(s State) State {
 	return s
 }
 
-// isWitness reports whether e.Member can tell this node what it did before a loss of unknown extent: it is a server that has
-// lost none itself, askedMembers are all members, or they include all servers and a peer holds commits from after the backup.
+// isWitness reports whether e.Member can tell this node what it did before a loss of unknown extent: it is a server that has lost
+// none itself, or askedMembers are all members. Otherwise they must include each member that is required, and a peer must hold later commits.
 func (e CaughtUp) isWitness(loss *Loss, askedMembers []string) bool {
-	hasAskedAll, hasAskedServers, hasOtherServer := true, true, false
+	// Any full node can hold the last commits of a backup or a server. A laptop's go to the servers first.
+	requiresFullNodes := (e.Cluster.IsServer || loss.NeedsWitness || !loss.IsReported) && !e.Cluster.IsRepair
+	hasAskedAll, hasAskedRequired, hasOtherServer := true, true, false
 	for name, isServer := range e.Cluster.OtherMembers {
-		isAsked := slices.Contains(askedMembers, name)
-		hasAskedAll, hasAskedServers, hasOtherServer = hasAskedAll && isAsked, hasAskedServers && (isAsked || !isServer), hasOtherServer || isServer
+		isAsked, isRequired := slices.Contains(askedMembers, name), isServer || requiresFullNodes && !e.Cluster.ScopedMembers[name]
+		hasAskedAll, hasAskedRequired, hasOtherServer = hasAskedAll && isAsked, hasAskedRequired && (isAsked || !isRequired), hasOtherServer || isServer
 	}
 	switch {
 	case hasAskedAll || e.Cluster.OtherMembers[e.Member] && !e.HasLostCommits:
 		return true
-	case !hasAskedServers && (!loss.IsReported || !e.Cluster.IsReplacement):
-		return false // commits go to the servers first, so any other member can hold only a part
+	case !hasAskedRequired && (!loss.IsReported || !e.Cluster.IsReplacement):
+		return false
 	case loss.WasEmpty:
 		// Every member holds commits that an empty store lacks. Only a server knows where its last ones went: to the other servers.
 		return !e.Cluster.IsServer || !hasOtherServer

@@ -61,14 +61,28 @@ func TestLaptopIsAWitnessOnlyAfterEveryServer(t *testing.T) {
 				return state.Apply(CommitsReturned{}).Loss == nil
 			}
 			members := map[string]bool{"laptop": false, "absent": false}
-			require.True(t, isRecovered(members, "laptop"))
+			require.Equal(t, name == "disk image", isRecovered(members, "laptop"))
 			members["restored"] = true
-			require.False(t, isRecovered(members, "laptop"))
-			require.True(t, isRecovered(members, "laptop", "restored"))
+			require.False(t, isRecovered(members, "laptop", "absent"))
+			require.Equal(t, name == "disk image", isRecovered(members, "laptop", "restored"))
+			require.True(t, isRecovered(members, "laptop", "restored", "absent"))
 			members["clinic"] = true
 			require.False(t, isRecovered(members, "laptop", "restored"))
 			require.True(t, isRecovered(members, "laptop", "clinic"))
 		})
+	}
+}
+
+func TestOnlyServerNeedsEveryFullNode(t *testing.T) {
+	cluster := Cluster{IsServer: true, OtherMembers: map[string]bool{"present": false, "absent": false, "scoped": false}, ScopedMembers: map[string]bool{"scoped": true}}
+	for name, state := range map[string]State{
+		"backup":      {Loss: &Loss{NeedsSync: true, NeedsWitness: true}},
+		"disk image":  {},
+		"empty store": {HasStartedEmpty: true},
+	} {
+		state = state.Apply(LossReported{Member: "present", Commits: []causal.Dot{{Epoch: 7, Sequence: 2}}}).Apply(CaughtUp{Member: "present", Cluster: cluster})
+		require.NotNil(t, state.Apply(CommitsReturned{}).Loss, name)
+		require.Nil(t, state.Apply(CaughtUp{Member: "absent", Cluster: cluster}).Apply(CommitsReturned{}).Loss, name)
 	}
 }
 

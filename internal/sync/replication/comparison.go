@@ -150,7 +150,7 @@ func (c *comparison) compare(ancestry []causal.Dot) error {
 			lost.Add(dot)
 		}
 	}
-	for _, own := range m.local.SelectNodes(func(node string) bool { return node == c.link.options.Member }).ListMissing(c.link.peerSet.common) {
+	for _, own := range m.local.SelectNodes(func(node string) bool { return node == c.link.options.Member && !c.link.options.IsPeerNew }).ListMissing(c.link.peerSet.common) {
 		lost.Add(causal.Dot{Epoch: own.Epoch, Sequence: own.Last})
 	}
 	c.link.requester.mayOffer, m.output.HasLinkChanged = true, true

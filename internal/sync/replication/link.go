@@ -27,6 +27,8 @@ type LinkOptions struct {
 	IsSiteFallback bool
 	// Confirmed is the last Link.GetConfirmed and Link.ListLostByPeer of earlier links to the member.
 	Confirmed []causal.Dot
+	// IsPeerNew means that this node lacks the peer's enrolment, and so each commit of the peer. Those with its name are of a node that it replaces.
+	IsPeerNew bool
 	// Baselines is the last Link.ListBaselines of an earlier link to the member.
 	Baselines []Baseline
 	// IsPeerScoped says that the member's certificate is a scoped one. PeerBaseCommitCount is then the last Link.CountConfirmed.
