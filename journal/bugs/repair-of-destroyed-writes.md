@@ -14,6 +14,9 @@ and nothing recorded whether a destroyed record had written a node-local row.
 - Each write to a node-local table stores the next number, and the watermark has the last. A missing number makes only the rows written before it uncertain.
 - The readable keys around a damaged block tell whether it held rows, and which.
 
+The same number showed that, before the repair, a node served the rolled-back rows of its node-local tables. Their reads now fail if a write is missing
+(`TestLocalTablesTakeNoWritesUntilARolledBackLogIsRepaired`).
+
 **Failed attempts.**
 
 | Attempt | Counterexample |

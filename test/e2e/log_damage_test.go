@@ -25,6 +25,10 @@ func TestLocalTablesTakeNoWritesUntilARolledBackLogIsRepaired(t *testing.T) {
 	for _, statement := range []string{"INSERT INTO outbox (body) VALUES ('new')", "BEGIN; INSERT INTO notes (body) VALUES ('a'); REPLACE INTO outbox VALUES (2, ''); COMMIT"} {
 		laptop.requireFailure("take no writes", "sql", statement)
 	}
+	for _, query := range []string{"SELECT COUNT(*) FROM outbox", "SELECT body FROM outbox WHERE id = 2", "INSERT INTO notes (body) SELECT body FROM outbox"} {
+		laptop.requireFailure("answer no reads", "sql", query)
+	}
+	laptop.requireFailure("answer no reads", "export", "outbox")
 	laptop.addNote("replicated")
 	laptop.stop()
 	laptop.runCommand("repair", "--peer", clinic.SyncAddress)

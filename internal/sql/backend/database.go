@@ -84,6 +84,13 @@ func (d *database) GetTableInsensitive(ctx *sql.Context, name string) (sql.Table
 	if d.showsDeclarations || transaction.Statement.NeedsDeclarations {
 		return newDeclaredTable(ctx, tableDefinition, branchName), true, nil
 	}
+	if tableDefinition.IsLocal {
+		if source, err := transaction.open(ctx, branchName); err != nil {
+			return nil, false, err
+		} else if err := source.GetView().CheckLocalTables(); err != nil {
+			return nil, false, err
+		}
+	}
 	found, err := transaction.getTable(ctx, tableDefinition, branchName)
 	return found, err == nil, err
 }

@@ -36,6 +36,16 @@ func loadLocalWriteCount(reader pebble.Reader) (uint64, error) {
 	return count, kv.MarkCorrupt(decoder.Finish())
 }
 
+// CheckLocalTables fails if a rollback of the write-ahead log has discarded a write to a node-local table, which no peer returns.
+func (v *View) CheckLocalTables() error {
+	for _, finding := range v.Store.GetDamage().ListFindings() {
+		if finding.Effect == damage.EffectRolledBack && finding.LocalWriteCount > v.summary.localWriteCount {
+			return fmt.Errorf("node-local tables lack acknowledged changes, so they answer no reads and take no writes: %w", finding)
+		}
+	}
+	return nil
+}
+
 // addLocalRow is addRow for a node-local table.
 func (b *operationBuilder) addLocalRow(record *merge.Record, key, written []byte) error {
 	if b.isInsertOnly && len(record.Versions) > 0 {
