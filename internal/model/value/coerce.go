@@ -32,7 +32,7 @@ func (t *Type) Coerce(v Value) (Value, bool) {
 	if t.fits(v) {
 		return v, true
 	} else if v[0] == TagReference {
-		return Null, false
+		return t.coerceReference(v.GetReference())
 	}
 	if converted := t.convertValue(v); converted != nil {
 		return converted, true

@@ -111,6 +111,14 @@ func (r Reference) fitsCharacterSet(characterSet sql.CharacterSetID) bool {
 	return characterSet == sql.CharacterSet_utf8mb4
 }
 
+// coerceReference converts text to a binary string, which has the same content. Only the content could tell whether a binary string is text.
+func (t *Type) coerceReference(r Reference) (Value, bool) {
+	if r.Kind = 0; !t.fitsReference(r) {
+		return Null, false
+	}
+	return r.Encode(), true
+}
+
 // fitsReference counts bytes as characters. No CHAR or BINARY holds MinReferencedLength, so padding does not matter.
 func (t *Type) fitsReference(r Reference) bool {
 	if r.Length < MinReferencedLength || r.Length > t.maxLength {

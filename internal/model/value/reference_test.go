@@ -14,7 +14,7 @@ func TestReferenceFitsOnlyTypesThatHoldItsContent(t *testing.T) {
 		fitting, unfitting []string
 	}{
 		{FromBytes(make([]byte, MinReferencedLength)), []string{"blob", "longblob", "varbinary(20000)"}, []string{"tinyblob", "longtext", "json", "int", "varbinary(200)"}},
-		{repeatText("a"), []string{"mediumtext", "longtext character set ascii"}, []string{"varchar(200)", "longblob", "json", "geometry", "enum('a')"}},
+		{repeatText("a"), []string{"mediumtext", "longtext character set ascii"}, []string{"varchar(200)", "tinyblob", "json", "geometry", "enum('a')"}},
 		{repeatText("é"), []string{"longtext character set latin1"}, []string{"longtext character set ascii"}},
 		{repeatText("😀"), []string{"longtext"}, []string{"longtext character set utf8mb3", "longtext character set latin1"}},
 	} {
@@ -38,5 +38,19 @@ func TestReferenceFitsOnlyTypesThatHoldItsContent(t *testing.T) {
 	}
 	if _, isLarge := FromBytes(make([]byte, MinReferencedLength-1)).ComputeReference(); isLarge || GetLength([]byte{TagReference, 1, 0}) >= 0 {
 		t.Error("a short value has a reference, or a short reference is well formed")
+	}
+}
+
+func TestTextReferenceConvertsLikeItsContent(t *testing.T) {
+	for _, character := range []string{"a", "é", "😀"} {
+		content := FromText(strings.Repeat(character, MinReferencedLength))
+		reference, _ := content.ComputeReference()
+		for _, name := range []string{"tinyblob", "blob", "longblob", "varbinary(20000)"} {
+			convertedContent, contentFits := MustParseType(name).Coerce(content)
+			converted, fits := MustParseType(name).Coerce(reference.Encode())
+			if fits != contentFits || !converted.HasSameContent(convertedContent) {
+				t.Errorf("%s as %s: fits=%v, but contentFits=%v, or the contents differ", reference, name, fits, contentFits)
+			}
+		}
 	}
 }
