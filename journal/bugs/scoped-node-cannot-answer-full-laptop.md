@@ -4,6 +4,8 @@
 
 **Cause.** A scoped node has only the enrolments of servers, administrators and its own scope, and kept the key of a bundle's writer only if it could apply the bundle.
 
-**Fix.** It keeps the key of a refused bundle too, and the error says that the full laptop must write first. Sending every enrolment would add those of up to 600 laptops to each first download.
+**Fix.** It keeps the key of a refused bundle too. That still needed a first bundle from the full laptop, so a download now has the enrolment of every full member that is not revoked.
 
-**Test.** `scoped_node_cannot_answer_bundle_of_full_laptop.py`.
+**Cost.** One enrolment for each full laptop in a first download, and one more recipient in each bundle of a scoped node. Neither was measured.
+
+**Tests.** `scoped_node_needs_first_bundle_of_full_laptop.py` and `scoped_node_cannot_answer_bundle_of_full_laptop.py`.

@@ -41,7 +41,7 @@ func (n *Network) WriteBundle(ctx context.Context, output io.Writer, recipient s
 	}
 	readers, err := listBundleReaders(members, recipient, known.Chain)
 	if errors.Is(err, membership.ErrUnknownMember) && n.identity.IsScoped() {
-		return bundle.Report{}, fmt.Errorf("%w; a scoped node has the key of a full laptop only once it has read a bundle from it", err)
+		return bundle.Report{}, fmt.Errorf("%w; a scoped node knows the full members of its last download, and those from which it has read a bundle", err)
 	} else if err != nil {
 		return bundle.Report{}, err
 	}

@@ -57,7 +57,8 @@ func (a *Authority) newMissingAssignmentError(member string) error {
 	if a.members.GetIdentity().IsScoped() {
 		return fmt.Errorf("it does not know %s as a member of its scope; sync it with a server first", member)
 	}
-	return fmt.Errorf("it lacks the assignment of %s to a scope; sync it with the administrator that made the invitation", member)
+	return fmt.Errorf("it lacks the assignment of %s to a scope; sync it with the administrator that made the invitation, "+
+		"or if a restore has lost that, invite %[1]s again and run `meshdb join` in its directory before `meshdb repair --peer`", member)
 }
 
 // CheckAssignment fails unless certificate, which roster can lack, has the scope of its name.

@@ -54,12 +54,13 @@ func (r *Replica) selectSettings(view *store.View, scopeName string) (selected [
 	return selected, err
 }
 
-// listAllowedKeys returns the keys of the scope's own records, of its accounts, of the recovery keys, and of the members that its nodes can dial.
+// listAllowedKeys returns the keys of the scope's own records, of its accounts, of the recovery keys, and of the members that its nodes can dial or write a bundle for.
 func (r *Replica) listAllowedKeys(roster *membership.Roster, scopeName string) map[string]bool {
 	current := r.Authority.getDecisions(roster)
 	definitions := current.definitions
 	keys := roster.ListSettingKeys(func(enrolled *membership.Certificate) bool {
-		return enrolled.IsAdministrator || roster.Addresses[enrolled.Name] != "" || definitions.Assignments[enrolled.Name] == scopeName
+		return enrolled.IsAdministrator || roster.Addresses[enrolled.Name] != "" || !enrolled.IsScoped && !roster.IsRevoked(enrolled.Name) ||
+			definitions.Assignments[enrolled.Name] == scopeName
 	})
 	keys = append(keys, r.Accounts.ListRecordKeys(roster, definitions.Accounts[scopeName])...)
 	for _, record := range roster.ListRecords(membership.CategoryRecovery) {
