@@ -85,6 +85,7 @@ func TestBackupCatchesUpByBundleBeforeItIsServed(t *testing.T) {
 			clinic.addNote("lost")
 			laptop.syncWith(clinic)
 			clinic.replaceDirectory(backup)
+			clinic.syncWith(group[2]) // a backup without a server needs every full member
 			clinic.runCommand("bundle", "write", "laptop", request)
 			if isAnswered {
 				laptop.runCommand("bundle", "apply", request)
