@@ -8,4 +8,4 @@
 
 **Cost.** A server with a lazy column opens and scans its branches at its start, and at each later scan.
 
-**Tests.** `TestServerFetchesValuesThatOnlyItsBranchShows`, and `server_branch_loses_photo_that_arrives_late.py`.
+**Test.** `server_branch_loses_photo_that_arrives_late.py`. A test that deleted the file of such a value passed without the fix too, for a reason that was not traced, and was removed.

@@ -65,16 +65,3 @@ func TestBranchOfALaptopKeepsValuesThatTheServersCollect(t *testing.T) {
 		})
 	}
 }
-
-func TestServerFetchesValuesThatOnlyItsBranchShows(t *testing.T) {
-	_, east, west := newValueCluster(t)
-	photo := east.insertVisitPhoto(1, 1)
-	west.waitForValueFile(photo)
-	west.runSQL("CALL mesh_branch('study'); UPDATE visits SET note = 'none'")
-	west.syncWith(east)
-	west.stop()
-	west.collectAll()
-	require.NoError(t, os.Remove(west.getValuePath(photo)))
-	west.start(east)
-	west.waitForValueFile(photo)
-}
