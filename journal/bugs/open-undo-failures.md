@@ -2,6 +2,20 @@
 
 None of these is fixed. The simulator found the seeds, and testers, all models, wrote the scripts.
 
+## Random histories
+
+`TestOpenIntentHistoriesStillFail` replays these. To print a shrunk one, run `go test ./internal/testing/sim -run '^TestIntentSurvey$' -survey WORKLOAD -seed N -histories 1`.
+
+| Workload and seed | Failure | Cause |
+|---|---|---|
+| `policies` 42026480 | A write and its revert close a conflict under `max`, and show its greater value instead of the chosen one. | The revert's copy of the outcome of `choose` is no outcome, so a pending value stops yielding to it. |
+| `policies` 42030240 | A `delete` conflict lacks a value that a revert had returned to. The deletion's author had seen that value. | The revert of a pending merge under `max` only withdraws a version, so it has no write to conflict with the deletion. |
+| `keys` 31103328 | A key shows beside a drug and dose that nobody wrote with it. No value is lost. | The key's update was reverted after `keep` had settled the row under the other key. |
+| `keys` 42033233 | The same, with the patient's own drug and the dose that `choose` picked. | Not confirmed: the check records only visible rows, and a duplicate probably hid this one during `choose`. |
+| `collisions` 33000075, 33002237, 33002250, 33002755 | An edit shows in another insert's row. Its value stays in a conflict. | Three inserts of one key, with several separations and reverts. Not traced further. |
+| `collisions` 33000462, 33001228 | `separate` gives the new key in a conflict. | It follows a withheld revert of an earlier separation. |
+| `collisions` 33001783 | A revert is inexact beside a hidden duplicate. | Not traced further. |
+
 ## Scripts
 
 Each ends in a visible conflict or a refusal, and loses nothing. For each, another history gives the deciding node the same data and needs the other result.
@@ -19,6 +33,8 @@ Each ends in a visible conflict or a refusal, and loses nothing. For each, anoth
 | `restore` returns a deleted ancestor of a returning child, and that ancestor's children. | The child needs it. A dry run lists these rows. |
 | `restore` is refused for a child whose reference, once under `sum`, still has terms. | Reproduced, and not traced. The refusal changes nothing. |
 | Under `max`, a conflict also lists the smaller values that the policy has settled, and an update and its revert remove those from it. | A greater concurrent write has replaced each. A tester's fuzzer showed four such histories. |
+| After `gc`, the revert of a deletion can leave a merged edit in a conflict instead of showing it. | The record that ordered the two is collected. The check of previews therefore compares only nodes with their whole history. |
+| `separate` is refused after `keep` or `choose` has settled the collision. | Revert that resolution first. Inserts of formats 1 to 3 do not record which insert a child belongs to. |
 | In one fuzzed history, a revert of a chosen key and its revert showed another value of the key's group, in the same conflict. | Not traced. |
 
 ## Conflicts that the stricter rules add

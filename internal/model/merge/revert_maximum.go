@@ -116,9 +116,9 @@ func (p *Planner) skipRevertedValues(column *schema.Column, prior []Version) []V
 }
 
 // undoesWrite reports whether the revert of the write that written repeats has put version back. Formats 1 to 4 did not mark that. A revert can
-// have written that write again by undoing the other, so the two then stay in a conflict.
+// have written that write again by undoing the other, and so can a resolution, so the two then stay in a conflict.
 func (p *Planner) undoesWrite(version, written *Version) bool {
-	if written.Kind == commit.KindRevert && !written.isDrafted() && written.hasClockMarks() {
+	if (written.Kind == commit.KindRevert || written.Kind == commit.KindResolution) && !written.isDrafted() && written.hasClockMarks() {
 		return false
 	} else if version.hasClockMarks() || version.Kind != commit.KindRevert || version.Priority != commit.Pending || version.isRestoredGreatest() {
 		return version.namesOrigin(undoneSubject, written)
@@ -137,15 +137,19 @@ func (p *Planner) writeAmongConcurrentValues(column *schema.Column, values []Ver
 	if priority == commit.Derived && slices.ContainsFunc(p.getCell(column), func(version Version) bool { return version.Priority != commit.Pending }) {
 		marks = append(marks, commit.Mark{Subject: greatestSubject})
 	}
+	shown := &values[0]
+	if !hasCompetingValues(column, values) {
+		shown = findGreatest(column, values) // writeValues omits the others
+	}
 	for _, other := range p.getCell(column) {
-		if p.stamp.Kind == commit.KindRevert && len(marks) <= maxReplacedMarkCount && other.isLaterThan(&values[0]) && p.competesByValue(&values[0], &other) {
+		if p.stamp.Kind == commit.KindRevert && len(marks) <= maxReplacedMarkCount && other.isLaterThan(shown) && p.competesByValue(shown, &other) {
 			marks = marks.addMarks(other.markOrigin(greatestSubject))
 		}
 	}
 	p.writeValues(column, values, priority)
 	for index, version := range p.getCell(column) {
 		if len(marks) > 0 && version.Dot == p.stamp.Dot && version.Priority == priority && p.stamp.Kind == commit.KindRevert &&
-			(priority == commit.Derived || version.isCopyOf(&values[0])) {
+			(priority == commit.Derived || version.isCopyOf(shown)) {
 			p.getCell(column)[index].Marks = commit.NewMarks(version.getMarks().addMarks(marks...))
 		}
 	}

@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"meshdb/internal/testing/sim/intent"
 )
 
@@ -48,8 +50,34 @@ func TestPolicyIntentHistories(t *testing.T) {
 		0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20, 21, 22, 23, 438, 510, 548, 5000074, 5000820,
 		5000300, 5000486, 5000619, 11000082, 11000455, 11001724, 12001467, 12002628, 12002757, 12009478, 12019215, 12020341,
 		12027007, 12027168, 12028830, 12029031, 12029244, 12045200, 12047542, 12056002, 12056014, 12065691,
-		12074883, 21000508, 21014558, 21014768, 21018851, 31004968, 31102116, 31200827,
+		12074883, 21000508, 21014558, 21014768, 21018851, 31004968, 31102116, 31200827, 42024123, 42032314,
 	} {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) { requireNoFailure(t, surveyHistory(t, "policies", seed, nil)) })
+	}
+}
+
+// TestOpenIntentHistoriesStillFail replays the histories of journal/bugs/open-undo-failures.md, which are expected to fail.
+func TestOpenIntentHistoriesStillFail(t *testing.T) {
+	t.Parallel()
+	for _, history := range []struct {
+		workload string
+		seed     uint64
+		kind     intent.LossKind
+	}{
+		{"policies", 42026480, intent.InexactUndo},
+		{"policies", 42030240, intent.LostWrite},
+		{"keys", 31103328, "mixed group"},
+		{"keys", 42033233, "mixed group"},
+		{"collisions", 33000075, intent.DisplacedEdit},
+		{"collisions", 33002237, intent.DisplacedEdit},
+		{"collisions", 33002250, intent.DisplacedEdit},
+		{"collisions", 33002755, intent.DisplacedEdit},
+		{"collisions", 33000462, intent.IncompleteSeparation},
+		{"collisions", 33001228, intent.IncompleteSeparation},
+		{"collisions", 33001783, intent.InexactUndo},
+	} {
+		t.Run(fmt.Sprint(history.workload, "/seed=", history.seed), func(t *testing.T) {
+			require.Equal(t, []string{string(history.kind)}, surveyHistory(t, history.workload, history.seed, nil).FailureKinds)
+		})
 	}
 }
