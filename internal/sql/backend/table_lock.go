@@ -3,6 +3,7 @@ package backend
 import (
 	"cmp"
 	"context"
+	"maps"
 	"math"
 	"slices"
 	"sync/atomic"
@@ -162,6 +163,32 @@ func (t *Transaction) checkReadable(name TableIdentity) error {
 		t.hasSeenPartialWork = t.hasSeenPartialWork || t.overlapsUnlock || slices.Contains(t.hiddenTables, name)
 	}
 	return nil
+}
+
+// recordGuardTable precedes a locking read of a table, or that of a write's input. The holder of a WRITE lock ignores the row locks.
+func (t *Transaction) recordGuardTable(opened *source, read *table) {
+	name := TableIdentity{read.branchName, read.definition.ID}
+	if _, isRecorded := opened.guardTables[name]; isRecorded || len(t.lockedTables) > 0 || t.Statement.WaitPolicy == IgnoreRowLocks {
+		return
+	} else if opened.guardTables == nil {
+		opened.guardTables = map[TableIdentity]uint64{}
+	}
+	opened.guardTables[name] = t.provider.getTableLock(name).readableFrom.Load()
+}
+
+// acquireCommitLocks shares the locks of the written tables and of the guardTables of opened. It fails if one of the latter has been under a WRITE lock since its read.
+func (t *Transaction) acquireCommitLocks(ctx *sql.Context, opened *source, written []TableIdentity) ([]TableIdentity, error) {
+	if len(written) == 0 {
+		return nil, nil
+	}
+	shared, err := t.acquireLocks(ctx, slices.AppendSeq(slices.Clone(written), maps.Keys(opened.guardTables)), store.SharedWeight)
+	for name, readableFrom := range opened.guardTables {
+		if err == nil && t.provider.getTableLock(name).readableFrom.Load() != readableFrom {
+			t.releaseLocks(shared, store.SharedWeight)
+			return nil, store.ErrSerialization
+		}
+	}
+	return shared, err
 }
 
 // recordHiddenTables follows the taking of a snapshot, before which Provider.unlockCount was unlockCount.

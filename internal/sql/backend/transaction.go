@@ -257,6 +257,8 @@ type source struct {
 	repeatableInputs        map[store.ReadIdentity]bool
 	// hasLockedExistingRows is true once an earlier statement has had hasNewLock.
 	hasLockedExistingRows bool
+	// guardTables has the tableLock.readableFrom of each table at its first recordGuardTable.
+	guardTables map[TableIdentity]uint64
 }
 
 // NewTransaction returns a transaction that holds nothing yet.
@@ -495,7 +497,7 @@ func (t *Transaction) Commit(ctx *sql.Context, author, message string) (_ Commit
 	if len(tables) > 0 && !t.hasReplicatedTarget && !slices.ContainsFunc(tables, func(name TableIdentity) bool { return !written.GetCatalog().Tables[name.id].IsLocal }) {
 		seenCommits = nil
 	}
-	shared, err := t.acquireLocks(ctx, tables, store.SharedWeight)
+	shared, err := t.acquireCommitLocks(ctx, written, tables)
 	if err != nil {
 		staysOpen = !errors.Is(err, store.ErrSerialization)
 		return CommitResult{BranchName: written.branchName, ContendedTables: tables}, err

@@ -35,6 +35,7 @@ func (t *Transaction) locksInput(input *table) bool {
 func newInputLocks(ctx *sql.Context, opened *source, input *table) *scanLocks {
 	locks := &scanLocks{rowLocker: newRowLocker(ctx, opened), mode: rowlock.Shared, isInput: true, waitsForRanges: true, holdsRanges: true}
 	t, identity := locks.transaction, TableIdentity{input.branchName, input.definition.ID}
+	t.recordGuardTable(opened, input)
 	if slices.Contains(t.Statement.searchTargets, identity) || t.attempt.followsDeadlock && slices.Contains(t.attempt.targets, identity) {
 		locks.mode = rowlock.Exclusive
 	}

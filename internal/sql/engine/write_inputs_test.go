@@ -117,3 +117,21 @@ func TestConcurrentWritesWithInputsGetNoDeadlockError(t *testing.T) {
 		node.root.requireRows("SELECT SUM(n) FROM ward", "80")
 	}
 }
+
+func TestTableLockCannotChangeTheInputsOfAnOpenTransaction(t *testing.T) {
+	for _, write := range append([]string{countBeds + " FOR UPDATE; UPDATE log SET n = 5"}, inputWrites...) {
+		for lockedTable, isInput := range map[string]bool{"bed": true, "ward": false} {
+			holder, other := newSessionPair(t, inputSchema)
+			holder.execute("UPDATE log SET n = 9; INSERT INTO bed (id, ward_id, room) VALUES (900, 1, 1); BEGIN;" + write)
+			if other.execute("LOCK TABLES " + lockedTable + " WRITE"); isInput {
+				other.execute(addBed)
+			}
+			other.execute("UNLOCK TABLES")
+			if _, err := holder.run("COMMIT"); isInput {
+				require.ErrorContains(t, err, "errno 1213", write)
+			} else {
+				require.NoError(t, err, write)
+			}
+		}
+	}
+}
