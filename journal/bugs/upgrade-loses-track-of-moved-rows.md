@@ -46,7 +46,7 @@ Those rules left 10 failures in 3,000 stores from seed 39,001, and 16 from seed 
 
 | Stores | Fault | Rule now |
 |---|---|---|
-| 50201, 50355, 51193 | A move arrived after an equal one, whose row had got another key since. No conflict opened. | A key update names the arrivals that its author saw, and competes with any other. |
+| 50201, 50355, 51193 | A move arrived after an equal one, whose row had got another key since. No conflict opened. | A key update names the arrivals that its author saw, and competes with any other. At first that opened a needless conflict if format 3 had merged the arrival from the same branch, under another origin. A merge now adds those. |
 | 51645 | Two commits each superseded one of the two versions of format 3 that hid a key's earlier rows, and each relied on the other version. Two rows left their conflict. | The marker covers all earlier rows. |
 | 51647, 52589 | A commit repeated the record of a move and inserted another row under its destination, as saving a list does. That row passed for the moved one, and was hidden. | An insert of format 4 or later is no arrival. This changes the frozen reader, for such commits only. |
 | 51647 | `separate` under the old key ended the suppression, and discarded the moved row, which its conflict had not listed. | The row keeps a `delete` conflict, unless one of its own or of the old key is resolved. |
@@ -67,14 +67,17 @@ For that reason no check was built that a request keeps the values of open confl
 
 ## What remains
 
-So the goal of no silent loss is not met. In these stores no conflict tells of the result:
+With all those rules, 5 of 3,000 further stores from seed 56,001 fail when they are continued, and none shows other tables after the upgrade. So the goal of no silent loss is not met.
+In these stores, of all the sets, no conflict tells of the result:
 
 | Stores | Reading | Why it has no rule |
 |---|---|---|
 | 50074, 39471 | The commits of format 3 show a deleted row once they meet: after a concurrent `restore`, or after two equal moves. In 39471 the conflict of the old key stays open. | Every commit involved is of format 3, and a store that already has them all must show the same after its upgrade. |
 | 51179, 54778 | A merge of format 3 omitted a row that its branch had inserted and deleted. `keep` of the parent does not return it, or a restored branch inserts it again. | No node ever had a trace of the row. |
 | 51322 | A refresh of format 3 lost a branch's deletion of a swapped row. The merge deletes its child. | The branch holds only the child's deletion, which equals a direct one. |
-| 52918, 55208 | `restore` kept a row without writing to it, and a concurrent `delete` of its conflict removes it. | The author of that `delete` had listed the row's values. In 52918 format 3 wrote the `restore`. |
+| 52918, 55208, 58357 | A resolution kept a row without repeating its values, and a concurrent `delete` of its conflict removes it. | The author of that `delete` had listed the row's values. In 52918 format 3 wrote that resolution. In the others a conflict without the values stays open. |
+| 56485, 58087 | `restore` shows the original of a moved row, without the children that were deleted with its copy. | Those refer to the copy, which is another record. A refusal was not tried. |
+| 57877 | An insert of format 3 had replaced the pending deletion of a moved row, which left a conflict only on the key's next row. Deleting that row ends it. | That conflict did not list the moved row. No rule was tried. |
 | 53463 | Competing moves left a row under two keys, and a resolution kept both. A concurrent key update changes one. | The resolution has made them two rows. |
 
 In these a conflict is open, or holds the values:
@@ -82,7 +85,7 @@ In these a conflict is open, or holds the values:
 | Stores | Reading | Why it has no rule |
 |---|---|---|
 | 30527 | A merge of format 3 delivers a move after an equal one, whose row somebody has given another key since. Only its values are in a conflict. | It wrote no live version to compete with. |
-| 54861, 55918 | A move or its revert left both rows shown, and the copy is deleted with its children. The row's `delete` conflict does not hold those. | The deletion cannot know of the other row, or arrives later. |
+| 54861, 55918, 56115 | A withheld move or a revert left the original shown, and the copy is deleted with its children. The row's `delete` conflict does not hold those. | The deletion is not related to the original, or arrives later. |
 | 39352, 40609, 41010, 41355, 41701, 51488, 52490, 53398 | A deletion, revert or merge hides a row that was shown. In 39352 that was another row's deletion, which repeated the record of a withheld revert. | A `delete` conflict holds the values. |
 | 39105, 55315 | The revert of a revert or resolution leaves another state than before. The rows that differ are in conflicts; 39105 lacks one hidden value. | Not traced further. |
 | 52222 | A merge shows a copy that was suppressed on its branch, under the parent that the branch gave it. Both keys have conflicts. | The oracle had never seen that reference. |
@@ -102,4 +105,4 @@ that it writes. The rules for 5263, 31404, 32885, 10702, 50201, 52505, 39577, 55
 A store of format 4 that hid a row as in 51647 shows it after the upgrade.
 
 **Tests.** `TestSavedStoreRegressions`; `TestConcurrentCommitsKeepEarlierRowsInConflict`; the scripts `upgrade_merges_work_on_rows_that_format_3_moved`, `restore_duplicates_patient_that_format_3_renumbered`,
-`key_update_hides_equal_move_of_format_3`, `insert_passes_for_move_of_format_3`, `separation_discards_row_that_format_3_moved` and `revert_of_format_3_move_returns_deleted_copy`.
+`key_update_hides_equal_move_of_format_3`, `branch_changes_key_that_format_3_merged`, `insert_passes_for_move_of_format_3`, `separation_discards_row_that_format_3_moved` and `revert_of_format_3_move_returns_deleted_copy`.

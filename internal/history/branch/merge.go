@@ -55,7 +55,7 @@ func (m *Manager) Merge(ctx context.Context, name string, options history.Commit
 // mergeInto merges the branch into target: the node, or a copy of it if isRefresh is true.
 func (s source) mergeInto(ctx context.Context, target *store.Store, options history.CommitOptions, isRefresh bool) (result history.CommitResult, err error) {
 	if !s.manifest.hasBaseIn(target) {
-		return result, history.NewError(history.ErrRefused, "the node lacks commits that branch %s is based on; sync first", s.manifest.Name)
+		return result, history.NewError(history.ErrRefused, "the node lacks commits that branch %s is based on; sync first, and run repair if an earlier repair has rewritten them", s.manifest.Name)
 	}
 	err = changeset.RetryCommit(ctx, target, func(transaction *store.Transaction) error {
 		checkReads := s.store.GetGraph().WatchReads()

@@ -38,6 +38,7 @@ func (p *Planner) MergeBranch(change *BranchChange) {
 			return !isDecided && hasOrigin(earlier, deletion.GetOrigin())
 		})
 		p.mergeRow(&row)
+		p.markMergedArrivals(change.State)
 		p.alignGroupWrites()
 	}
 	p.keepMovedRowsShown()

@@ -37,3 +37,18 @@ func (v *Version) isUnseenArrival(keys []Version) bool {
 	return v.isArrival() && slices.ContainsFunc(keys, func(key Version) bool { return key.hasSubject(seenArrivalSubject) }) &&
 		!slices.ContainsFunc(keys, func(key Version) bool { return slices.Contains(key.getMarks(), v.newSeenArrivalMark()) })
 }
+
+// markMergedArrivals follows a branch's change of the selected row. A merge of format 3 gave the branch's arrival another origin on the node, which
+// the branch's key versions cannot name, so this adds the arrivals of the branch's own merges.
+func (p *Planner) markMergedArrivals(state *BranchState) {
+	keys := p.row.GetRegister(commit.KeyColumn)
+	for index := range keys {
+		if key := &keys[index]; key.isDrafted() && key.hasSubject(seenArrivalSubject) {
+			for _, presence := range p.before.GetPresence() {
+				if presence.isKeyWrite() && presence.isArrival() && state.MergeCommits[presence.GetOrigin()] {
+					key.Marks = commit.NewMarks(slices.Clone(key.getMarks()).addMarks(presence.newSeenArrivalMark()))
+				}
+			}
+		}
+	}
+}

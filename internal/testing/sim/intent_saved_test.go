@@ -205,7 +205,7 @@ func TestOpenSavedStoresStillFail(t *testing.T) {
 	for seed, kind := range map[uint64]intent.LossKind{
 		30527: intent.LostKeyUpdate, 33589: intent.LostDecision, 34572: intent.LostKeyUpdate, 35760: intent.WrongParent, 35789: intent.InexactUndo,
 		39352: intent.LostWrite, 39471: intent.WrongParent, 50074: intent.UndoneDeletion, 51322: intent.MissingChild, 52918: intent.LostDecision,
-		54778: intent.UndoneDeletion, 55208: intent.LostWrite, 55918: intent.MissingChild,
+		54778: intent.UndoneDeletion, 55208: intent.LostWrite, 55918: intent.MissingChild, 56485: intent.MissingChild, 57877: intent.UndoneDeletion,
 	} {
 		require.Equal(t, []string{string(kind)}, continueSavedHistory(t, filepath.Join(sampleDirectory, "open"), seed, nil).FailureKinds, "seed %d", seed)
 	}
