@@ -8,8 +8,8 @@ A tester, a model, found it on running nodes. A client read a table and wrote co
 
 | Fact | Use |
 |---|---|
-| The first query of each table after each schema change, and its last scan. Lookups by equality do not count. | They are the sources of a new table or column whose writer has scanned nothing itself, once it has half as many rows. Several writers count together until the source is scanned again. |
-| A connection has scanned a table, and has then written rows of another. | Its own drop covers only that scan. So does any drop on the node, if it wrote over half as many rows. |
+| The first query of each table after each schema change, and its last scan. Lookups by equality do not count. | They are the sources of a new table or column whose writer has read no table of a similar size itself, once it has half as many rows. Several writers count together until the source is scanned again. |
+| A connection has scanned a table, and has then written rows of another. | Its own drop covers only that scan, apart from the columns that it has changed and the rows that its node has deleted since. |
 | A connection has written most rows of a new table or column after a query. | Any drop on the node covers only that query. |
 
 **Rejected.**
@@ -22,11 +22,19 @@ A tester, a model, found it on running nodes. A client read a table and wrote co
 | A deleted row can be older than the target. | In a new database, each table's first insert follows a scan of an empty one, whose drop then listed all its rows. The row's history now decides. |
 | A scan stays a source after its connection has written the table. | A script that checks a table, inserts elsewhere, and then edits and drops the table, listed its own edit. |
 
-**Cost.** Each query that is no lookup takes a mutex of the node, and each written row updates a counter for each table that its connection has scanned; speed was not measured. More drops list rows: an import into a new table
+A tester, a model, then found these faults of the first version. Each has a script.
+
+| Fault | Rule now |
+|---|---|
+| Any drop on the node counted a scan that writes of half as many rows had followed, so a worker that read the clinics and inserted sessions made later edits conflicts. | Undone: only that connection's own drop counts it. |
+| Any write of the scanned table, or a backup of it, voided the scan. | Only an insert or key update does, or a copy before the scan has fed a write. |
+| A writer's scan of a lookup table excluded the other connections' queries, and its own reads by key did not. | Any read of a table with over half as many rows excludes them. |
+
+**Cost.** Each query that is no lookup takes a mutex of the node, and each written row visits each table that its connection has scanned; speed was not measured. More drops list rows: an import into a new table
 makes each scanned table of under twice its size a source until `gc` prunes that commit.
 
-**Open.** If one connection reads and another writes to a target with rows, the node sees what it sees of a report beside an application: a scan, inserts into a table in use, an edit and a drop. The written values can be any function
-of the read ones, so no rule lists the edit in one history and not in the other (`drop_loses_edit_after_two_connections_extend_table.py`). So it is for one connection that reads such a copy in pages. The second and third facts are only
+**Open.** If the target had rows, and the read, the writes and the drop are not of one connection, the node sees what it sees of an application: a scan, inserts into a table in use, an edit and a drop. The written values can be any
+function of the read ones, so no rule lists the edit in `drop_loses_edit_after_copy_into_table_with_rows.py` and not in `drop_lists_edits_before_unrelated_writes.py`. So it is for a copy that reads in pages. The second and third facts are only
 in memory, because storing them would add a setting to an application's ordinary commits; a restart or a drop on another node loses them.
 
 **Tests.** `TestDropListsTheEditThatACopyBySeveralConnectionsMissed`, `TestDropAfterOrdinaryWorkOfSeveralConnectionsOpensNoConflict`.

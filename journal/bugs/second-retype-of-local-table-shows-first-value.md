@@ -4,10 +4,11 @@ The migrations tester, a model, found it. `'007'` showed as 7 under `INT`, and a
 
 **Cause.** [The retype's commit](second-retype-shows-original-value.md) converts only replicated rows.
 
-**Fix.** Such a retype says that it converts local rows. Each local cell names the last one that its writer had, and a reader applies the later ones. The revert of a retype cancels its conversion.
+**Fix.** Such a retype says that it converts local rows. A reader applies those that are later than the cell, and each write or restore of the row stores the result. The revert of a retype cancels its conversion.
 
-**Rejected.** Comparing the clocks of the cell and the retype: an offline laptop writes after the retype's clock, and a repair writes old values under a new one.
+**Rejected.** Marking each cell with the last retype that its writer had. A tester, a model, showed that a laptop's `'007'`, written after both retypes but before their arrival, then became `'7'`.
 
-**Cost.** Two optional fields of format 5. Each later write of such a column has a mark of 8 bytes, and a scan decodes the whole row; speed was not measured.
+**Cost.** Two optional fields of format 5. A scan of such a column decodes the whole row; speed was not measured. A value that was written after both retypes, on a node that receives them one by one, shows as 7 and then as `'007'` again.
+So it does after the revert of the second retype's revert.
 
 **Test.** `TestSecondRetypeConvertsTheRowsOfALocalTable`.

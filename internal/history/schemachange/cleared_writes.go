@@ -111,10 +111,10 @@ func (d *drop) findClearings(copied objectCopy, comparison *rowComparison) (clea
 	}
 	// The node of the copy has moved rows if it has emptied the table, or deleted as many as were copied.
 	isLastOwn := slices.ContainsFunc(ownDeletions, func(deletion ownDeletion) bool { return deletion.dot == last })
-	if len(d.clearingRecords) == 0 && d.view.GetTableCounts(d.table.ID).Rows == 0 && isLastOwn || insertCount > 0 && ownDeletionCount >= insertCount {
+	if copied.PrecedesOwnDeletion || len(d.clearingRecords) == 0 && d.view.GetTableCounts(d.table.ID).Rows == 0 && isLastOwn || insertCount > 0 && ownDeletionCount >= insertCount {
 		steps := selectSteps(ownDeletions)
 		for _, deletion := range ownDeletions {
-			found[deletion.dot] = &clearing{dot: deletion.dot, isStep: steps[deletion.dot], runs: []causal.Dot{copied.lastRun.Dot}}
+			found[deletion.dot] = &clearing{dot: deletion.dot, isStep: steps[deletion.dot] || copied.PrecedesOwnDeletion, runs: []causal.Dot{copied.lastRun.Dot}}
 		}
 	}
 	return found, nil

@@ -36,6 +36,8 @@ type Copy struct {
 	HasOtherReader bool `json:",omitzero"`
 	// FollowsTableScan is true if a connection has read each row of Source and has then written to Target, which can be older. It is not stored.
 	FollowsTableScan bool `json:"-"`
+	// PrecedesOwnDeletion is true if that connection has deleted rows of Source afterwards. It is not stored.
+	PrecedesOwnDeletion bool `json:"-"`
 	// PrecedesOwnWrite is true if the transaction has changed Source afterwards.
 	PrecedesOwnWrite bool `json:",omitzero"`
 	// Snapshot is the version vector that was read.

@@ -19,14 +19,14 @@ type Deletion struct {
 	Connection, Digest uint64
 	// IsKeyRange is true if the statement has searched a range of primary keys.
 	IsKeyRange bool `json:",omitzero"`
-	// IsByCopier is true if the connection has written to the target of a copy.
+	// IsByCopier is true if the connection has made a copy of the table.
 	IsByCopier bool `json:",omitzero"`
 }
 
 func formatDeletionPrefix(table commit.TableID) string { return formatCopyPrefix(table) + "deletion/" }
 
-// RecordDeletion adds the result of describe to the commit of transaction, if table has a recorded copy. writtenTables lists those that the connection has written.
-func RecordDeletion(transaction *store.Transaction, table commit.TableID, writtenTables []commit.TableID, describe func() Deletion) error {
+// RecordDeletion adds the result of describe to the commit of transaction, if table has a recorded copy. copyTargets lists those into which the connection has copied.
+func RecordDeletion(transaction *store.Transaction, table commit.TableID, copyTargets []commit.TableID, describe func() Deletion) error {
 	view := transaction.GetView()
 	if view.GetState().IsScoped {
 		return nil
@@ -40,7 +40,7 @@ func RecordDeletion(transaction *store.Transaction, table commit.TableID, writte
 		return err
 	}
 	deletion := describe()
-	deletion.IsByCopier = slices.ContainsFunc(records, func(record copyRecord) bool { return slices.Contains(writtenTables, record.Target) })
+	deletion.IsByCopier = slices.ContainsFunc(records, func(record copyRecord) bool { return slices.Contains(copyTargets, record.Target) })
 	encoded, err := json.Marshal(deletion)
 	transaction.AnnotateCommit(commit.Setting{Key: formatDeletionPrefix(table) + view.Store.GetOptions().Node, Value: encoded})
 	return err

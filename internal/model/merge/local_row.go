@@ -20,38 +20,24 @@ func (r *Record) KeepHiddenValues(insert *commit.Operation, table *schema.Table)
 		}
 		index, isWritten := slices.BinarySearchFunc(insert.Writes, version.Column, func(write commit.Write, id commit.ColumnID) int { return cmp.Compare(write.Column, id) })
 		if !isWritten {
-			insert.Writes = slices.Insert(insert.Writes, index, commit.Write{Column: version.Column, Priority: commit.Direct, Value: version.Value})
-			insert.Writes[index].Marks = version.GetConversionMarks()
+			insert.Writes = slices.Insert(insert.Writes, index, commit.Write{Column: version.Column, Priority: commit.Direct, Value: version.ConvertLocalValue(table)})
 		} else if stored := version.getLocalValue(table.Columns[position]); bytes.Equal(insert.Writes[index].Value, coerce(table.Columns[position], stored)) {
 			insert.Writes[index].Value = stored
 		}
 	}
 }
 
-// MarkLocalRetypes adds the marks of conversionSubject to insert, which writes a row of the node-local table.
-func MarkLocalRetypes(insert *commit.Operation, table *schema.Table) {
-	for index := range insert.Writes {
-		write := &insert.Writes[index]
-		if position := table.GetPosition(write.Column); position >= 0 && len(table.Columns[position].LocalRetypes) > 0 {
-			retypes := table.Columns[position].LocalRetypes
-			write.Marks = commit.NewMarks(ReferenceMarks(write.Marks.GetList()).ReplaceSubject(conversionSubject, commit.Mark{Subject: conversionSubject, Identity: retypes[len(retypes)-1].Mark}))
-		}
+// ConvertLocalValue returns the value that a copy of v, of the node-local table, needs under a later clock.
+func (v *Version) ConvertLocalValue(table *schema.Table) value.Value {
+	if column := FindColumn(table, v.Column); column != nil {
+		return v.getLocalValue(column)
 	}
+	return v.Value
 }
 
-// GetConversionMarks returns the marks that a copy of v, of a node-local table, needs to show the same value.
-func (v *Version) GetConversionMarks() commit.Marks {
-	return commit.NewMarks(v.getMarks().SelectSubject(conversionSubject))
-}
-
-// getLocalValue returns v.Value after the retypes of column that its writer lacked. It is v.Value in a replicated table.
+// getLocalValue returns v.Value after the later retypes of column. It is v.Value in a replicated table.
 func (v *Version) getLocalValue(column *schema.Column) value.Value {
-	if len(column.LocalRetypes) == 0 {
-		return v.Value
-	} else if marks := v.getMarks().SelectSubject(conversionSubject); len(marks) > 0 {
-		return column.ApplyLocalRetypes(v.Value, marks[0].Identity)
-	}
-	return column.ApplyLocalRetypes(v.Value, 0)
+	return column.ApplyLocalRetypes(v.Value, v.Clock)
 }
 
 // HasUncopiedValue reports whether r, a row of a node-local table, has a value in the dropped column id and none in the columns that replace

@@ -55,8 +55,7 @@ const (
 	shownTermsSubject = math.MaxUint32 - 22 // see markShownTerms
 	salvagedSubject   = math.MaxUint32 - 19 // see MarkSalvaged
 
-	// conversionSubject names a value whose conversion the version has replaced. In a node-local table, it holds the schema.LocalRetype.Mark of
-	// the last retype that the writer had.
+	// conversionSubject names a value whose conversion the version has replaced; see markReplacedConversions.
 	conversionSubject        = math.MaxUint32 - 16
 	ownParentSubject         = math.MaxUint32 - 15 // see MarkOwnParent
 	originalTagSubject       = math.MaxUint32 - 14 // see MarkOriginalTags

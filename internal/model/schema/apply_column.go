@@ -173,7 +173,7 @@ func (e *editor) changeColumn(table *tableState, change *Change) (err error) {
 	switch change.Kind {
 	case KindModifyColumn:
 		previousName := column.Name
-		err = table.modifyColumn(column, change)
+		err = table.modifyColumn(column, change, e.clock)
 		if column.Name != previousName {
 			e.closeConflicts(ErrColumnExists, table.id, column.id)
 		}
@@ -208,7 +208,7 @@ func newPrimaryKeyError(detail string) error {
 	return newError(ErrPrimaryKeyChange, "%s; create a table under a new name and copy the rows with INSERT ... SELECT", detail)
 }
 
-func (t *tableState) modifyColumn(column *columnState, change *Change) error {
+func (t *tableState) modifyColumn(column *columnState, change *Change, clock causal.Clock) error {
 	merged, expected, desired := column.ColumnDefinition, *change.Expected.Column, change.NewColumn
 	if merged.Generated.IsSet() != desired.Generated.IsSet() || merged.Generated.IsSet() != expected.Generated.IsSet() {
 		return newError(ErrNotReplicable, "column %s cannot become or stop being generated: add a column and drop this one", column.Name)
@@ -239,7 +239,7 @@ func (t *tableState) modifyColumn(column *columnState, change *Change) error {
 	column.mayHoldReferences = column.mayHoldReferences || desired.DeclaredPolicy == PolicyLazy
 	previousType := column.Type
 	if !merged.Type.Equals(previousType) {
-		column.addLocalRetype(change)
+		column.addLocalRetype(change, clock)
 	}
 	column.ColumnDefinition = merged
 	column.addWrittenType(previousType)

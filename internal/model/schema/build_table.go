@@ -221,7 +221,7 @@ func (t *Table) getFingerprint(subject any, positions []int) ID {
 		column := t.Columns[position]
 		parts = append(parts, column.ID, column.Type, []byte(column.Fill), column.Policy == PolicyMax, column.generator.fingerprint)
 		for _, retype := range column.LocalRetypes {
-			parts = append(parts, retype.Mark, retype.isReverted)
+			parts = append(parts, retype.clock, retype.isReverted)
 		}
 		if column.IsAddedToGroup {
 			parts = append(parts, "added to group")

@@ -16,11 +16,13 @@ import (
 // clientCopies finds the copies that a connection can have made through its client or variables. Nothing says from which query a value comes.
 type clientCopies struct {
 	reads map[commit.TableID]*clientRead
-	// tableScans lists the last scan of each table, unless the connection has since edited that table, or copied it by a statement.
+	// tableScans lists the last scan of each table, for a drop by the connection itself.
 	tableScans []tableScan
 	// fills lists the values of fillsByTarget that have sources.
 	fillsByTarget map[fillTarget]*clientFill
 	fills         []*clientFill
+	// copyTargets lists the tables that the connection has filled by a recorded statement, or as the first writer of a clientFill.
+	copyTargets []commit.TableID
 	// writeCount counts the rows that the connection has written, and publishedCount those before the last publishCopies.
 	writeCount, publishedCount uint64
 }
@@ -34,17 +36,17 @@ type clientRead struct {
 	hasRange bool
 }
 
-// tableScan is a query without an index, with the number of rows that the connection has then written in each other table.
+// tableScan is a query without an index, with the other tables that the connection has then written.
 type tableScan struct {
 	tableRead
-	rowCounts map[commit.TableID]int64
-	// isVoid is set by voidTableScan. The connection's earlier scans of the table share it.
-	isVoid *atomic.Bool
+	targets []commit.TableID
+	// hasOwnDeletion is true once the connection has deleted a row of the scanned table.
+	hasOwnDeletion bool
 }
 
 func (s *tableScan) toClientCopy(target commit.TableID) schemachange.Copy {
 	copied := s.toCopy(target, 0)
-	copied.IsByClient, copied.FollowsTableScan = true, true
+	copied.IsByClient, copied.FollowsTableScan, copied.PrecedesOwnDeletion = true, true, s.hasOwnDeletion
 	return copied
 }
 
@@ -118,9 +120,9 @@ func (s *Scan) recordClientRead(lookup sql.IndexLookup) {
 	read.hasRange = true
 	s.transaction.provider.copies.addQuery(s.source, current, lookup.IsEmpty())
 	if index := copies.findTableScan(definition.ID); lookup.IsEmpty() && index >= 0 {
-		copies.tableScans[index] = tableScan{tableRead: current, isVoid: copies.tableScans[index].isVoid}
+		copies.tableScans[index] = tableScan{tableRead: current}
 	} else if lookup.IsEmpty() {
-		copies.tableScans = append(copies.tableScans, tableScan{tableRead: current, isVoid: new(atomic.Bool)})
+		copies.tableScans = append(copies.tableScans, tableScan{tableRead: current})
 	}
 }
 
@@ -128,11 +130,30 @@ func (c *clientCopies) findTableScan(table commit.TableID) int {
 	return slices.IndexFunc(c.tableScans, func(scan tableScan) bool { return scan.table.ID == table })
 }
 
-// voidTableScan records that the connection's scans of table have fed no copy.
-func (c *clientCopies) voidTableScan(table commit.TableID) {
-	if index := c.findTableScan(table); index >= 0 {
-		c.tableScans[index].isVoid.Store(true)
+// recordStatementCopy notes a statement of the connection that copies source into target. That replaces a scan which has fed no write.
+func (c *clientCopies) recordStatementCopy(source, target commit.TableID) {
+	if index := c.findTableScan(source); index >= 0 && c.tableScans[index].targets == nil {
 		c.tableScans = slices.Delete(c.tableScans, index, index+1)
+	}
+	c.addCopyTarget(target)
+}
+
+func (c *clientCopies) addCopyTarget(target commit.TableID) {
+	if !slices.Contains(c.copyTargets, target) {
+		c.copyTargets = append(c.copyTargets, target)
+	}
+}
+
+// traceScannedWrite keeps the connection's change of a row of table from counting as a write that its own scan has missed.
+func (c *clientCopies) traceScannedWrite(table *schema.Table, before, after []value.Value, isChanged func(commit.ColumnID) bool) {
+	switch index := c.findTableScan(table.ID); {
+	case index < 0:
+	case after == nil:
+		c.tableScans[index].hasOwnDeletion = true
+	case before == nil || !hasSameKey(table, table.Primary, before, after):
+		c.tableScans = slices.Delete(c.tableScans, index, index+1)
+	case slices.ContainsFunc(c.tableScans[index].columns, isChanged):
+		c.tableScans[index].columns = slices.DeleteFunc(slices.Clone(c.tableScans[index].columns), isChanged)
 	}
 }
 
@@ -147,7 +168,7 @@ func (t *Transaction) listClientCopies(opened *source, table commit.TableID) []s
 		}
 	}
 	for _, scan := range t.clientCopies.tableScans {
-		for target := range scan.rowCounts {
+		for _, target := range scan.targets {
 			if scan.branchName == opened.branchName && (table == 0 || scan.table.ID == table) {
 				copies = append(copies, scan.toClientCopy(target))
 			}
@@ -174,20 +195,12 @@ func (t *Transaction) publishCopies(written *source) {
 			}
 		}
 	}
-	for _, scan := range copies.tableScans {
-		for target, rowCount := range scan.rowCounts {
-			if scan.branchName == written.branchName && 2*rowCount > written.countRows(scan.table) {
-				t.provider.copies.publish(written, publishedCopy{tableRead: scan.tableRead, target: fillTarget{table: target}, rowCount: rowCount, isVoid: scan.isVoid})
-			}
-		}
-	}
 }
 
 func (w rowWriter) traceFills(table *schema.Table, before, after []value.Value, isChanged func(commit.ColumnID) bool) error {
 	copies := &w.transaction.clientCopies
-	if index := copies.findTableScan(table.ID); index >= 0 && !w.transaction.Statement.isClearing &&
-		(before == nil || after == nil || slices.ContainsFunc(copies.tableScans[index].columns, isChanged) || !hasSameKey(table, table.Primary, before, after)) {
-		copies.voidTableScan(table.ID)
+	if !w.transaction.Statement.isClearing {
+		copies.traceScannedWrite(table, before, after, isChanged)
 	}
 	if copies.writeCount++; after == nil {
 		return nil
@@ -207,11 +220,8 @@ func (w rowWriter) traceFills(table *schema.Table, before, after []value.Value, 
 		return nil
 	}
 	for index := range copies.tableScans {
-		if scan := &copies.tableScans[index]; scan.table.ID != table.ID && scan.branchName == w.source.branchName {
-			if scan.rowCounts == nil {
-				scan.rowCounts = map[commit.TableID]int64{}
-			}
-			scan.rowCounts[table.ID]++
+		if scan := &copies.tableScans[index]; scan.table.ID != table.ID && scan.branchName == w.source.branchName && !slices.Contains(scan.targets, table.ID) {
+			scan.targets = append(scan.targets, table.ID)
 		}
 	}
 	if before == nil {
@@ -236,7 +246,9 @@ func (w rowWriter) extendFill(table *schema.Table, column commit.ColumnID, writt
 			copies.fillsByTarget = map[fillTarget]*clientFill{}
 		}
 		if copies.fillsByTarget[target] = fill; len(fill.sources) > 0 {
-			copies.fills = append(copies.fills, fill)
+			if copies.fills = append(copies.fills, fill); !fill.isJoined {
+				copies.addCopyTarget(table.ID)
+			}
 		}
 	}
 	nodeRowCount := fill.nodeRowCount.Add(1)
@@ -277,19 +289,23 @@ func (w rowWriter) startFill(table *schema.Table, column commit.ColumnID, writte
 		}
 		return len(source.columns) > 0
 	}
-	hasOwnRange := false
+	var ownRowCount int64 // of the largest table that the connection has read since the target's creation
 	for _, read := range w.transaction.clientCopies.reads {
 		source := fillSource{tableRead: read.tableRead, hasRange: read.hasRange}
-		if read.branchName == w.source.branchName && selectColumns(&source) {
-			if hasOwnRange = hasOwnRange || read.hasRange && read.followsCreation(w.source, fill.fillTarget); isEmpty {
-				fill.sources = append(fill.sources, source)
-			}
+		if read.branchName != w.source.branchName || !selectColumns(&source) {
+			continue
+		} else if read.followsCreation(w.source, fill.fillTarget) {
+			ownRowCount = max(ownRowCount, w.source.countRows(read.table))
+		}
+		if isEmpty {
+			fill.sources = append(fill.sources, source)
 		}
 	}
 	shared, isFirst := w.transaction.provider.copies.startFill(w.source, fill.fillTarget, isEmpty, selectColumns)
 	fill.nodeRowCount, fill.isJoined = &shared.rowCount, !isFirst
 	for _, source := range shared.sources {
-		if !hasOwnRange && !slices.ContainsFunc(fill.sources, func(own fillSource) bool { return own.table.ID == source.table.ID && own.hasRange }) {
+		// The connection's own reads explain its writes, unless they are of much smaller tables, such as lookup tables.
+		if 2*ownRowCount <= w.source.countRows(source.table) && !slices.ContainsFunc(fill.sources, func(own fillSource) bool { return own.table.ID == source.table.ID && own.hasRange }) {
 			fill.sources = append(fill.sources, source)
 		}
 	}

@@ -120,7 +120,7 @@ func selectsByEquality(lookup sql.IndexLookup) bool {
 func (t assignmentTracer) recordStatement(opened *source, statement schemachange.Copy) error {
 	running := &getTransaction(t.ctx).Statement
 	running.copiedTables = append(running.copiedTables, statement.Target)
-	getTransaction(t.ctx).clientCopies.voidTableScan(statement.Source)
+	getTransaction(t.ctx).clientCopies.recordStatementCopy(statement.Source, statement.Target)
 	opened.copies = slices.DeleteFunc(opened.copies, func(other schemachange.Copy) bool {
 		return other.Source == statement.Source && other.Target == statement.Target && other.TargetColumn == statement.TargetColumn && slices.Equal(other.SourceColumns, statement.SourceColumns)
 	})

@@ -24,7 +24,7 @@ func (w rowWriter) traceDeletion(table *schema.Table) error {
 			return err
 		}
 	}
-	return schemachange.RecordDeletion(w.source.Transaction, table.ID, transaction.editedTables, func() schemachange.Deletion {
+	return schemachange.RecordDeletion(w.source.Transaction, table.ID, transaction.clientCopies.copyTargets, func() schemachange.Deletion {
 		if transaction.connectionID == 0 {
 			transaction.connectionID = rand.Uint64()>>16 + 1
 		}

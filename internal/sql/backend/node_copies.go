@@ -46,19 +46,17 @@ type nodeFill struct {
 	rowCount atomic.Int64
 }
 
-// publishedCopy is the result of a clientFill, with nodeRowCount, or of a tableScan, with isVoid.
+// publishedCopy is the result of a clientFill.
 type publishedCopy struct {
 	tableRead
 	target       fillTarget
 	rowCount     int64
 	nodeRowCount *atomic.Int64
-	isVoid       *atomic.Bool
 }
 
 type publishedKey struct {
 	source commit.TableID
 	target fillTarget
-	isFill bool
 }
 
 // lockStore returns the entry of the store of opened. The caller unlocks n.mutex.
@@ -156,11 +154,11 @@ func listOriginals(catalog *schema.Catalog, target fillTarget) (originals []comm
 	return originals
 }
 
-// publish replaces the copy with the same source and target, unless that is a fill of more rows.
+// publish replaces the copy with the same source and target, unless that has more rows.
 func (n *nodeCopies) publish(opened *source, copied publishedCopy) {
-	copies, key := n.lockStore(opened), publishedKey{copied.table.ID, copied.target, copied.nodeRowCount != nil}
+	copies, key := n.lockStore(opened), publishedKey{copied.table.ID, copied.target}
 	defer n.mutex.Unlock()
-	if !key.isFill || copied.rowCount >= copies.published[key].rowCount {
+	if copied.rowCount >= copies.published[key].rowCount {
 		copies.published[key] = copied
 	}
 }
@@ -171,18 +169,18 @@ func (n *nodeCopies) listPublished(opened *source, table commit.TableID) (found 
 	defer n.mutex.Unlock()
 	copies.removeDropped(catalog)
 	for key, copied := range copies.published {
-		if table != 0 && key.source != table || len(copied.columns) == 0 || catalog.Tables[key.target.table] == nil || !key.isFill && copied.isVoid.Load() {
+		if table != 0 && key.source != table || len(copied.columns) == 0 || catalog.Tables[key.target.table] == nil {
 			continue
 		}
 		rowCount := opened.countRows(copied.table)
-		if key.isFill && key.target.column != 0 {
+		if key.target.column != 0 {
 			rowCount = min(rowCount, copied.nodeRowCount.Load())
-		} else if key.isFill {
+		} else {
 			rowCount = min(rowCount, opened.countRows(catalog.Tables[key.target.table]))
 		}
 		if 2*copied.rowCount > rowCount {
 			result := copied.toCopy(key.target.table, key.target.column)
-			result.IsByClient, result.FollowsTableScan = true, !key.isFill
+			result.IsByClient = true
 			found = append(found, result)
 		}
 	}

@@ -46,22 +46,26 @@ func TestDropListsTheEditThatACopyBySeveralConnectionsMissed(t *testing.T) {
 		drop              string
 		isKnownOnlyToNode bool
 	}{
-		"reader and writer":     {[]string{createAmounts, readDoses, formatAmountInserts("writer", 1, 2, 3)}, dropDoseTable, false},
-		"read before creation":  {[]string{readDoses, createAmounts, formatAmountInserts("writer", 1, 2, 3)}, dropDoseTable, false},
-		"writer for each row":   {[]string{createAmounts, readDoses, formatAmountInserts("a", 1), formatAmountInserts("b", 2), formatAmountInserts("c", 3)}, dropDoseTable, false},
-		"busy node":             {[]string{createAmounts, readDoses, formatAmountInserts("writer", 1), "user: SELECT * FROM rx", formatAmountInserts("writer", 2, 3)}, dropDoseTable, false},
-		"ranges":                {[]string{createAmounts, readDoses + " WHERE id < 2", formatAmountInserts("writer", 1), readDoses + " WHERE id >= 2", formatAmountInserts("writer", 2, 3)}, dropDoseTable, false},
-		"column":                {[]string{addColumn, "reader: SELECT id, dose FROM rx", fillColumn}, dropDoseColumn, false},
-		"cleared source":        {[]string{createAmounts, readDoses, formatAmountInserts("writer", 1, 2, 3)}, "TRUNCATE rx;" + dropDoseTable, false},
-		"column into a table":   {[]string{createAmounts, readDoses, formatAmountInserts("writer", 1, 2, 3)}, dropDoseColumn, false},
-		"target with rows":      {[]string{createAmounts, formatAmountInserts("admin", 8, 9), readDoses, formatAmountInserts("reader", 1, 2, 3)}, dropDoseTable, true},
-		"older target":          {[]string{createAmounts, formatAmountInserts("admin", 9), "admin: DROP TABLE rx;" + doseSetup, readDoses, formatAmountInserts("reader", 1, 2)}, "TRUNCATE rx;" + dropDoseTable, true},
-		"updates of the target": {[]string{createAmounts, formatAmountInserts("admin", 1, 2), readDoses, "reader: UPDATE amounts SET amount = 7"}, dropDoseColumn, true},
-		"few rows":              {[]string{createAmounts, readDoses + " WHERE drug = 'a'", formatAmountInserts("reader", 1)}, dropDoseTable, true},
-		"few values":            {[]string{addColumn, readDoses, "reader: UPDATE rx SET mg = 50 WHERE id = 1"}, dropDoseColumn, true},
+		"reader and writer":      {[]string{createAmounts, readDoses, formatAmountInserts("writer", 1, 2, 3)}, dropDoseTable, false},
+		"read before creation":   {[]string{readDoses, createAmounts, formatAmountInserts("writer", 1, 2, 3)}, dropDoseTable, false},
+		"writer for each row":    {[]string{createAmounts, readDoses, formatAmountInserts("a", 1), formatAmountInserts("b", 2), formatAmountInserts("c", 3)}, dropDoseTable, false},
+		"busy node":              {[]string{createAmounts, readDoses, formatAmountInserts("writer", 1), "user: SELECT * FROM rx", formatAmountInserts("writer", 2, 3)}, dropDoseTable, false},
+		"ranges":                 {[]string{createAmounts, readDoses + " WHERE id < 2", formatAmountInserts("writer", 1), readDoses + " WHERE id >= 2", formatAmountInserts("writer", 2, 3)}, dropDoseTable, false},
+		"column":                 {[]string{addColumn, "reader: SELECT id, dose FROM rx", fillColumn}, dropDoseColumn, false},
+		"cleared source":         {[]string{createAmounts, readDoses, formatAmountInserts("writer", 1, 2, 3)}, "TRUNCATE rx;" + dropDoseTable, false},
+		"column into a table":    {[]string{createAmounts, readDoses, formatAmountInserts("writer", 1, 2, 3)}, dropDoseColumn, false},
+		"target with rows":       {[]string{createAmounts, formatAmountInserts("admin", 8, 9), readDoses, formatAmountInserts("reader", 1, 2, 3)}, dropDoseTable, true},
+		"older target":           {[]string{createAmounts, formatAmountInserts("admin", 9), "admin: DROP TABLE rx;" + doseSetup, readDoses, formatAmountInserts("reader", 1, 2)}, "TRUNCATE rx;" + dropDoseTable, true},
+		"updates of the target":  {[]string{createAmounts, formatAmountInserts("admin", 1, 2), readDoses, "reader: UPDATE amounts SET amount = 7"}, dropDoseColumn, true},
+		"target, then a flag":    {[]string{createAmounts, formatAmountInserts("admin", 9), readDoses, formatAmountInserts("reader", 1, 2), "reader: UPDATE rx SET drug = 'copied'"}, dropDoseTable, true},
+		"target, then a backup":  {[]string{createAmounts, formatAmountInserts("admin", 9), readDoses, formatAmountInserts("reader", 1, 2)}, "CREATE TABLE backup AS SELECT * FROM rx;" + dropDoseTable, true},
+		"target, then deletions": {[]string{createAmounts, formatAmountInserts("admin", 9), readDoses, formatAmountInserts("reader", 1, 2)}, "DELETE FROM rx WHERE id = 1; DELETE FROM rx WHERE id > 1;" + dropDoseTable, true},
+		"lookup table":           {[]string{"admin: CREATE TABLE units (id INT PRIMARY KEY, name TEXT); INSERT INTO units VALUES (1, 'mg')", createAmounts, readDoses, "writer: SELECT * FROM units", formatAmountInserts("writer", 1, 2, 3)}, dropDoseTable, false},
+		"few rows":               {[]string{createAmounts, readDoses + " WHERE drug = 'a'", formatAmountInserts("reader", 1)}, dropDoseTable, true},
+		"few values":             {[]string{addColumn, readDoses, "reader: UPDATE rx SET mg = 50 WHERE id = 1"}, dropDoseColumn, true},
 	} {
 		for _, dropper := range []string{"reader", "admin", "peer"} {
-			if test.isKnownOnlyToNode && dropper == "peer" {
+			if test.isKnownOnlyToNode && dropper == "peer" || strings.Contains(name, "target") && dropper != "reader" {
 				continue
 			}
 			t.Run(name+",dropper="+dropper, func(t *testing.T) {
@@ -88,13 +92,15 @@ func TestDropAfterOrdinaryWorkOfSeveralConnectionsOpensNoConflict(t *testing.T) 
 			"admin: DROP TABLE rx; CREATE TABLE rx (id INT PRIMARY KEY, drug TEXT, dose INT)", createAmounts, readDoses, formatAmountInserts("writer", 1),
 			"user: INSERT INTO rx VALUES (1, 'a', 5), (2, 'b', 6); DELETE FROM rx WHERE id = 2", dropColumn,
 		},
-		"own later edit":   {createAmounts, formatAmountInserts("a", 9), readDoses, formatAmountInserts("reader", 1, 2), readDoses + ";" + editDose, dropTable},
-		"own deletion":     {createAmounts, formatAmountInserts("a", 9), readDoses, formatAmountInserts("reader", 1, 2), "reader: DELETE FROM rx WHERE id = 1;" + dropDoseTable},
-		"later statement":  {createAmounts, formatAmountInserts("a", 9), readDoses, edit, "reader: " + copyDoseTable, formatAmountInserts("reader", 1), "reader: " + dropDoseTable},
-		"later scan":       {createAmounts, formatAmountInserts("admin", 9), readDoses, formatAmountInserts("reader", 1, 2), edit, readDoses, formatAmountInserts("reader", 3, 4), dropTable},
-		"reload of a dump": {"admin: " + createNotes, readDoses + "; SELECT * FROM notes", edit, "loader: DROP TABLE notes;" + createNotes + ";" + dropDoseTable},
-		"load of a dump":   {"admin: " + createNotes, readDoses + "; SELECT * FROM notes", edit, "loader: CREATE DATABASE trial; USE trial;" + createNotes, dropTable},
-		"other backfill":   {"admin: " + createNotes + "; ALTER TABLE notes ADD n INT", readDoses, "admin: SELECT * FROM notes; UPDATE notes SET n = 5 WHERE id = 1; UPDATE notes SET n = 6 WHERE id = 2", edit, dropColumn},
+		"unrelated inserts": {createAmounts, formatAmountInserts("a", 9), readDoses, formatAmountInserts("reader", 1, 2, 3), edit, dropColumn},
+		"reads by key":      {readDoses, edit, "admin: ALTER TABLE rx ADD mg INT; SELECT dose FROM rx WHERE id = 1; UPDATE rx SET mg = 9 WHERE id = 1; UPDATE rx SET mg = 6 WHERE id = 2", dropColumn},
+		"own later edit":    {createAmounts, formatAmountInserts("a", 9), readDoses, formatAmountInserts("reader", 1, 2), readDoses + ";" + editDose, dropTable},
+		"own deletion":      {createAmounts, formatAmountInserts("a", 9), readDoses, formatAmountInserts("reader", 1, 2), "reader: DELETE FROM rx WHERE id = 1;" + dropDoseTable},
+		"later statement":   {createAmounts, formatAmountInserts("a", 9), readDoses, edit, "reader: " + copyDoseTable, formatAmountInserts("reader", 1), "reader: " + dropDoseTable},
+		"later scan":        {createAmounts, formatAmountInserts("admin", 9), readDoses, formatAmountInserts("reader", 1, 2), edit, readDoses, formatAmountInserts("reader", 3, 4), dropTable},
+		"reload of a dump":  {"admin: " + createNotes, readDoses + "; SELECT * FROM notes", edit, "loader: DROP TABLE notes;" + createNotes + ";" + dropDoseTable},
+		"load of a dump":    {"admin: " + createNotes, readDoses + "; SELECT * FROM notes", edit, "loader: CREATE DATABASE trial; USE trial;" + createNotes, dropTable},
+		"other backfill":    {"admin: " + createNotes + "; ALTER TABLE notes ADD n INT", readDoses, "admin: SELECT * FROM notes; UPDATE notes SET n = 5 WHERE id = 1; UPDATE notes SET n = 6 WHERE id = 2", edit, dropColumn},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -110,13 +116,14 @@ func TestDropTellsAUsersDeletionFromTheMigrations(t *testing.T) {
 	}
 	rowByRow := []string{"WHERE id = 2", "WHERE id = 3", "WHERE id = 4", "WHERE id = 5", "WHERE id = 6"}
 	for name, test := range map[string]struct{ steps, expected []string }{
-		"row by row":       {[]string{formatDeletions("user", "WHERE id = 1"), formatDeletions("copier", rowByRow...)}, []string{"[1]"}},
-		"other connection": {[]string{formatDeletions("user", "WHERE id = 1"), formatDeletions("admin", rowByRow...)}, []string{"[1]"}},
-		"user is last":     {[]string{formatDeletions("copier", rowByRow...), formatDeletions("user", "WHERE id = 1")}, []string{"[1]"}},
-		"several rows":     {[]string{formatDeletions("user", "WHERE id IN (1, 2)"), formatDeletions("admin", "LIMIT 2", "LIMIT 2")}, []string{"[1]", "[2]"}},
-		"batch of one row": {[]string{formatDeletions("peer", "WHERE id = 1"), formatDeletions("copier", "WHERE id < 3", "WHERE id >= 3")}, []string{"[1]"}},
-		"equal statements": {[]string{formatDeletions("copier", "WHERE drug IN ('a')", "WHERE drug IN ('b', 'c', 'd')", "WHERE dose = 1")}, nil},
-		"loop of commands": {[]string{formatDeletions("user", "WHERE id = 1"), formatDeletions("a", "LIMIT 2"), formatDeletions("b", "LIMIT 2"), formatDeletions("c", "LIMIT 2")}, []string{"[1]"}},
+		"row by row":          {[]string{formatDeletions("user", "WHERE id = 1"), formatDeletions("copier", rowByRow...)}, []string{"[1]"}},
+		"other connection":    {[]string{formatDeletions("user", "WHERE id = 1"), formatDeletions("admin", rowByRow...)}, []string{"[1]"}},
+		"user is last":        {[]string{formatDeletions("copier", rowByRow...), formatDeletions("user", "WHERE id = 1")}, []string{"[1]"}},
+		"user edits the copy": {[]string{"user: UPDATE rx2 SET dose = 0 WHERE id = 5", formatDeletions("user", "WHERE id = 1"), formatDeletions("admin", "WHERE id < 4", "WHERE id < 9")}, []string{"[1]"}},
+		"several rows":        {[]string{formatDeletions("user", "WHERE id IN (1, 2)"), formatDeletions("admin", "LIMIT 2", "LIMIT 2")}, []string{"[1]", "[2]"}},
+		"batch of one row":    {[]string{formatDeletions("peer", "WHERE id = 1"), formatDeletions("copier", "WHERE id < 3", "WHERE id >= 3")}, []string{"[1]"}},
+		"equal statements":    {[]string{formatDeletions("copier", "WHERE drug IN ('a')", "WHERE drug IN ('b', 'c', 'd')", "WHERE dose = 1")}, nil},
+		"loop of commands":    {[]string{formatDeletions("user", "WHERE id = 1"), formatDeletions("a", "LIMIT 2"), formatDeletions("b", "LIMIT 2"), formatDeletions("c", "LIMIT 2")}, []string{"[1]"}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

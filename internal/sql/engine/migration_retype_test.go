@@ -33,6 +33,8 @@ func TestSecondRetypeConvertsTheRowsOfALocalTable(t *testing.T) {
 		t.Run(script, func(t *testing.T) { newTestNode(t).root.requireRows(setup+";"+script+listCodes, expected...) })
 	}
 	_, peer := mergeScripts(t, setup, toInteger+toText, insert)
+	peer.root.requireRows(listCodes, "007", "008")
+	peer, _ = mergeScripts(t, setup, insert, toInteger+toText)
 	peer.root.requireRows(listCodes, "7", "8")
 	peer.root.requireRows("SELECT id FROM codes FORCE INDEX (code) WHERE code = '7'", "1")
 }

@@ -57,7 +57,6 @@ func (b *operationBuilder) addLocalRow(record *merge.Record, key, written []byte
 	if values != nil {
 		merge.Intent{}.BuildInsert(&b.operation, b.table, values)
 		err = b.keepHiddenValues(record, key)
-		merge.MarkLocalRetypes(&b.operation, b.table)
 	} else {
 		b.operation = commit.Operation{Writes: append(b.operation.Writes[:0], commit.Write{Column: commit.PresenceColumn, Value: value.Null})}
 	}
@@ -97,9 +96,7 @@ func (t *Transaction) RestoreLocalRow(table commit.TableID, key []byte, record *
 	if record != nil {
 		operation.Writes = nil
 		for _, version := range record.Versions {
-			operation.Writes = append(operation.Writes, commit.Write{
-				Column: version.Column, Priority: commit.Direct, Value: version.Value, Annotation: commit.Annotation{Marks: version.GetConversionMarks()},
-			})
+			operation.Writes = append(operation.Writes, commit.Write{Column: version.Column, Priority: commit.Direct, Value: version.ConvertLocalValue(t.GetCatalog().Tables[table])})
 		}
 	}
 	t.writesLocalTables = true

@@ -1,4 +1,4 @@
-"""A client reads a table, and writes converted rows to one that already has rows. A drop by another connection must list a later edit."""
+"""A client reads a table, and writes converted rows to one that already has rows. A drop by another connection loses a later edit without a conflict."""
 
 from harness import assert_rows_or_conflict, create_cluster
 
