@@ -24,3 +24,4 @@ An old view that had adapted to a schema change now fails with 1356.
 
 **Regression.** The tester of locks, a model, found that a view which selects the inner side's column of `USING` and groups by its bare name grouped by the outer side's. Such a key is now stored as its position.
 That tester also showed two names that an added column still captures (`open/view_names`). Neither has a qualified form: one needs a derived table, and the other a new table alias. Not attempted.
+`CREATE VIEW ... AS TABLE t` was refused, because it has no star; it is now read as `SELECT * FROM t`.

@@ -80,6 +80,8 @@ var viewQueries = []string{
 	"SELECT id FROM patients WHERE EXISTS (SELECT 1 FROM archive.patients WHERE former_name = name)",
 	"SELECT CONCAT(name, 'a') , CONCAT(name, 'b' 'c'), 'x' , name = 'Ada' , id IS NULL\n, id + 2 -- two\nFROM patients",
 	"SELECT 1 AS one FROM dual",
+	"TABLE doses",
+	"SELECT 'table' AS `table`, name FROM patients",
 }
 
 // createLegacyView stores query as it is written, as formats 1 to 4 did.

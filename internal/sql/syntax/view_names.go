@@ -33,7 +33,7 @@ type ColumnNames struct {
 func ResolveView(
 	ctx context.Context, text string, options sqlparser.ParserOptions, listColumns func(sqlparser.TableName) (ColumnNames, error),
 ) (string, ColumnNames, error) {
-	tree, text, _, err := Parse(ctx, text, ';', false, options)
+	tree, text, _, err := Parse(ctx, newTokenEditor(text, options).expandTableStatements(), ';', false, options)
 	if err != nil {
 		return "", ColumnNames{}, err
 	}
@@ -48,6 +48,16 @@ func ResolveView(
 	view := tree.(*sqlparser.DDL).ViewSpec
 	columns := renameColumns(resolver.resolveQuery(view.ViewExpr, &nameScope{}, useNames), view.Columns)
 	return resolver.String(), columns, resolver.err
+}
+
+// expandTableStatements returns the text of a CREATE VIEW with SELECT * FROM for each TABLE, so that it has a star to expand.
+func (e *tokenEditor) expandTableStatements() string {
+	for index := range e.tokens {
+		if e.hasToken(index, "table") && !e.hasToken(index-1, ".", "@") && !e.hasToken(index+1, ".") {
+			e.replacements[index] = "SELECT * FROM"
+		}
+	}
+	return e.String()
 }
 
 // viewResolver keeps the first error, after which its results are meaningless.
