@@ -116,10 +116,10 @@ func getRepairOptions(t *testing.T, disk *vfs.MemFS, server *storetest.Node) rep
 	return options
 }
 
-// repairStore allows partial results after a refusal, and requires that exactly such a repair reports them.
+// repairStore allows partial results after the refusal of a repair without IsOffline, and requires that exactly such a repair reports them.
 func repairStore(t *testing.T, options repair.Options) (repair.Report, error) {
 	replacement, err := repair.Prepare(t.Context(), options)
-	if options.AllowsPartialResults = errors.Is(err, repair.ErrPartialResult); options.AllowsPartialResults {
+	if options.AllowsPartialResults = errors.Is(err, repair.ErrPartialResult) && !options.IsOffline; options.AllowsPartialResults {
 		replacement, err = repair.Prepare(t.Context(), options)
 	}
 	if replacement == nil {

@@ -8,7 +8,7 @@ import os
 
 import harness
 from harness import IS_CONTROL, Node, assert_rows_or_conflict, sync_nodes
-from nodes import run_checked, run_logged
+from nodes import run_checked
 
 current_binary, harness.BINARY = harness.BINARY, os.environ["MESHDB_FORMAT_1"]
 server = Node("server")
