@@ -74,6 +74,13 @@ func (v *Version) hasReplaced(other *Version) bool {
 	})
 }
 
+// mayHaveLoweredSince reports whether v has a mark of replacedSubject that other lacks. A mark that both have inherited is older than other.
+func (v *Version) mayHaveLoweredSince(other *Version) bool {
+	return slices.ContainsFunc(v.getMarks(), func(mark commit.Mark) bool {
+		return mark.Subject == replacedSubject && !slices.Contains(other.getMarks(), mark)
+	})
+}
+
 func isPolicyMark(mark commit.Mark) bool {
 	return mark.Subject == rankSubject || mark.Subject == replacedSubject || mark.Subject == undoneSubject || mark.Subject == mergedSubject
 }
@@ -105,7 +112,7 @@ func findGreatest(column *schema.Column, register []Version) (greatest *Version)
 }
 
 // mayBeReplaced reports whether v, of a column that merges by maximum, is a copy that yields to a later write in register. A value that the revert of an
-// update or a retype wrote below an edit yields to any. Every other copy yields only to a write that can have lowered the cell.
+// update or a retype wrote below an edit yields to any. Every other copy yields only to a write that can have lowered the cell since its original.
 // The first merge of a write yields only if that write also descends from a merged one which is no older.
 func (v *Version) mayBeReplaced(register []Version) bool {
 	isBelowEdit := v.Priority < register[0].Priority || v.IsPriorValue && register[0].Kind == commit.KindMerge
@@ -125,7 +132,7 @@ func (v *Version) mayBeReplaced(register []Version) bool {
 			isLater = v.getMergedClock() != 0 && other.getMergedClock() >= v.getMergedClock() && v.GetOrigin() != other.GetOrigin()
 		}
 		return other.hasReplaced(v) || isLater && !v.namesOrigin(greatestSubject, &other) &&
-			(yieldsToAny && !isLosingMerge || other.hasSubject(replacedSubject))
+			(yieldsToAny && !isLosingMerge || other.mayHaveLoweredSince(v))
 	})
 }
 
@@ -196,6 +203,9 @@ func (b *writeBuilder) markReplacedValues(column *schema.Column, write *commit.W
 		isCopy := (version.Kind == commit.KindRevert || version.Kind == commit.KindResolution) && !column.OnUpdate.IsSet()
 		if isCopy || compareValues(column, &version, &Version{Value: write.Value}) > 0 {
 			replaced = append(replaced, version.markOrigin(replacedSubject))
+		}
+		if isCopy { // the discarded value can already name the origin; see mayHaveLoweredSince
+			replaced = append(replaced, commit.Mark{Subject: replacedSubject, Identity: getCommitMark(version.Dot).Identity})
 		}
 	}
 	if len(replaced)+len(inherited) > 0 {

@@ -217,14 +217,15 @@ func (r *replica) changeSchema() {
 				isUnseen = isUnseen || (opened.Subject == 0 || opened.Subject == uint64(column)) &&
 					slices.ContainsFunc(register, func(version reference.Version) bool { return !held.Covers(version.ID.Dot) })
 			}
-			require.True(r.t, isDropped && (wasInConflict || isUnseen) || isChildOfReusedKey(before, after, opened) || isFormerOrphan(after, opened) || isOrphanOfFormerParent(before, after, opened),
+			require.True(r.t, isDropped && (wasInConflict || isUnseen) || isChildOfReusedKey(before, after, opened) || r.isFormerOrphan(dot, after, opened) || isOrphanOfFormerParent(before, after, opened),
 				"commit %s breaks a constraint of %s", dot, after.DescribeRow(opened.Row))
 		}
 	}
 }
 
 // isChildOfReusedKey reports whether opened is the conflict of a foreign key that after has moved from a primary key, under which the child's
-// parent is not the first row. The new parent table can have the copy of an earlier one.
+// parent is not the first row. The new parent table can have the copy of an earlier one. This also allows the needless conflict
+// of test/knownbugs/testdata/open/moved_rows/second_foreign_key_opens_conflict.py.
 func isChildOfReusedKey(before, after *reference.State, opened reference.Conflict) bool {
 	key := findForeignKey(after, opened)
 	if key == nil || !key.HasMoved() {
@@ -235,12 +236,29 @@ func isChildOfReusedKey(before, after *reference.State, opened reference.Conflic
 	return former.IsPrimaryKey && len(before.Holders[first]) > 0 && before.Holders[first][0] != first
 }
 
-// isFormerOrphan reports whether opened is the conflict of a foreign key that after has added again, and the child's reference is older than its drop.
-func isFormerOrphan(after *reference.State, opened reference.Conflict) bool {
+// isFormerOrphan reports whether opened is the conflict of a foreign key that dot has added again, and the child was an orphan at its drop and has
+// not changed its reference since.
+func (r *commitRegistry) isFormerOrphan(dot causal.Dot, after *reference.State, opened reference.Conflict) bool {
 	key := findForeignKey(after, opened)
-	return key != nil && key.PreviousDropClock != 0 && !slices.ContainsFunc(key.Columns, func(column schema.ColumnReference) bool {
+	if key == nil || key.PreviousDropClock == 0 || slices.ContainsFunc(key.Columns, func(column schema.ColumnReference) bool {
 		register := after.Versions[opened.Row][column.ID]
 		return len(register) > 0 && register[0].Writer.Clock > key.PreviousDropClock
+	}) {
+		return false
+	}
+	return r.hadConflictBefore(dot, key.PreviousDropClock, opened)
+}
+
+// hadConflictBefore reports whether the ancestors of dot with a clock below clock give the row of opened a foreign_key conflict with the same value.
+func (r *commitRegistry) hadConflictBefore(dot causal.Dot, clock causal.Clock, opened reference.Conflict) bool {
+	coverage := causal.Coverage{}
+	for _, held := range r.commits {
+		if held.Clock < clock && r.ancestors[dot].Covers(held.Dot) {
+			coverage.Add(held.Dot)
+		}
+	}
+	return slices.ContainsFunc(slices.Collect(maps.Keys(r.getState(coverage).Conflicts)), func(open reference.Conflict) bool {
+		return open.Kind == reference.KindForeignKey && open.Row == opened.Row && open.Value == opened.Value
 	})
 }
 

@@ -71,7 +71,10 @@ func findGreatest(column *schema.Column, register []Version) *Version {
 				isLater = len(merged) > 0 && slices.Compare(listIdentities(other, mergedSubject), merged) >= 0
 			}
 			isLater = isLater && other.getOrigin() != version.getOrigin() && !slices.Contains(listIdentities(version, greatestSubject), other.hashOrigin())
-			return hasReplaced(other, version) || isLater && (isPrior && (other.Writer.Kind != commit.KindMerge || !isPending(other)) || len(listIdentities(other, replacedSubject)) > 0)
+			hasLowered := slices.ContainsFunc(listIdentities(other, replacedSubject), func(identity uint32) bool {
+				return !slices.Contains(listIdentities(version, replacedSubject), identity)
+			})
+			return hasReplaced(other, version) || isLater && (isPrior && (other.Writer.Kind != commit.KindMerge || !isPending(other)) || hasLowered)
 		})
 	})
 	if len(candidates) == 0 {
