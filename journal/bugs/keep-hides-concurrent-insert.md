@@ -6,6 +6,9 @@ The intent oracle found it (`-survey mixed`, seed 31401541). One node discarded 
 
 **Fix.** A resolution's copy hides no later row beside a closed copy of the same deletion. Writing a closed copy at once was rejected: a late `REPLACE` that had not seen the deletion would return the row.
 
-**Cost.** A merge rule. A store that has such a conflict shows the new row after its upgrade.
+**Cost.** A merge rule, and a flag. A resolution of format 4 still hides the row, in that conflict.
 
 **Test.** `internal/testing/sim/testdata/kept_deletions_of_reused_keys`, and that seed.
+
+**A fault of the fix.** The rule at first applied to the resolutions of format 4 too. In 3 of 3,000 saved stores of that format (63222, 64310 and 65535), `AS OF` then showed a row that the upgraded table lacked.
+A resolution now flags its copy, and the rule needs that flag. `TestSavedStoresOfFormat4` has the first two.

@@ -100,6 +100,9 @@ About 8 of 3,000 stores of format 3 list a further `foreign_key` conflict after 
 parent. That conflict is right, and format 3 missed it. In 32605 one closes, because the shown row is the parent that the child meant. Stores 22225 and 24131 of format 4 gain an `update` conflict of the key,
 because a key update now competes with each concurrent insert that it had not seen.
 
+Of 6,000 stores of format 4, from the seeds 60,001 and 63,001, three showed [a fault of another fix](keep-hides-concurrent-insert.md), and four list other conflicts after the upgrade. Three fail when they are continued, and none has a move.
+In 60561 and 65663 the revert of a deletion leaves another version in an open conflict than before. In 63184 the revert of a revert drops a losing value from a conflict that stays open. Those three are not traced.
+
 **Cost.** A merge or revert that deletes a row which has moved away scans that table once. A merge into a store that is older than format 4 reads the parent of each child
 that it writes. The rules for 5263, 31404, 32885, 10702, 50201, 52505, 39577, 55141 and 54401 can open a conflict that format 4 would not need. A key update of a row that format 3 had moved has one more mark.
 A store of format 4 that hid a row as in 51647 shows it after the upgrade.

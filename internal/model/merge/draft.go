@@ -124,7 +124,9 @@ func (d *Draft) stampVersion(version Version, priority commit.Priority, existing
 	if version.hidesEarlierRows() {
 		version = version.WithFlag(flagExact, true)
 	}
-	version.Stamp, version.Priority, version.Ordinal = d.stamp, priority, 0
+	if version.Stamp, version.Priority, version.Ordinal = d.stamp, priority, 0; version.isKeptDeletion() {
+		version = version.WithFlag(flagKeptDeletion, true)
+	}
 	version.IsPriorValue, version.ReplacesDeleted = d.stamp.Kind == commit.KindRevert && isColumn(version.Column), false
 	for _, versions := range existing {
 		for index := range versions {

@@ -194,7 +194,7 @@ func (r *Row) hasCollisionInRegister(table *schema.Table) bool {
 
 // hasRepeatedGeneratedKey reports whether the row has an insert with FlagGeneratedKey beside another, and no outcome of a resolution has all tags.
 func (r *Row) hasRepeatedGeneratedKey() bool {
-	if !slices.ContainsFunc(r.GetPresence(), func(version Version) bool { return version.HasFlag(FlagGeneratedKey) }) {
+	if !slices.ContainsFunc(r.GetPresence(), func(version Version) bool { return version.HasGeneratedKey() }) {
 		return false
 	}
 	tags := r.GetTags()

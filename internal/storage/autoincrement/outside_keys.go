@@ -67,7 +67,7 @@ func findTakenKey(view *store.View, table *schema.Table, index *schema.Index, ow
 	if err := view.GetState().ReadPresence(&record, table.ID, derive.GetRowKey(table, index, entries.GetKey())); err != nil {
 		return 0, err
 	} else if slices.ContainsFunc(record.GetPresence(), func(version merge.Version) bool {
-		return version.HasFlag(merge.FlagGeneratedKey) && view.GetNodeName(version.Dot) == member
+		return version.HasGeneratedKey() && view.GetNodeName(version.Dot) == member
 	}) {
 		return 0, nil
 	}

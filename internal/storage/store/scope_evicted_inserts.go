@@ -28,7 +28,7 @@ type evictedInserts struct {
 func (r BaseReplacement) RecordEviction(id derive.RowID, record *merge.Record) {
 	e, epoch := &r.view.Store.evictedInserts, r.view.Store.GetLocalEpoch()
 	if epoch == 0 || !slices.ContainsFunc(record.GetPresence(), func(version merge.Version) bool {
-		return (version.GetOrigin().Epoch == epoch || !version.HasFlag(merge.FlagTagged)) && !version.HasFlag(merge.FlagGeneratedKey)
+		return (version.GetOrigin().Epoch == epoch || !version.HasFlag(merge.FlagTagged)) && !version.HasGeneratedKey()
 	}) {
 		return
 	}

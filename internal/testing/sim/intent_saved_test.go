@@ -191,10 +191,10 @@ func TestConcurrentCommitsKeepEarlierRowsInConflict(t *testing.T) {
 	require.Equal(t, []string{kindChangedConflicts}, continueSavedHistory(t, filepath.Join(sampleDirectory, "regressions"), 51645, nil).FailureKinds)
 }
 
-// TestSavedStoresOfFormat4 upgrades stores in which the child of a collision is rebuilt before its parent.
+// TestSavedStoresOfFormat4 upgrades stores in which the child of a collision is rebuilt before its parent, and ones in which a resolution hides a concurrent insert.
 func TestSavedStoresOfFormat4(t *testing.T) {
 	t.Parallel()
-	for _, seed := range []uint64{20007, 20075} {
+	for _, seed := range []uint64{20007, 20075, 63222, 64310} {
 		requireNoFailure(t, continueSavedHistory(t, filepath.Join(sampleDirectory, "../histories4"), seed, nil))
 	}
 }
