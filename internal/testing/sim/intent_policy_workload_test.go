@@ -62,22 +62,24 @@ func TestOpenIntentHistoriesStillFail(t *testing.T) {
 	for _, history := range []struct {
 		workload string
 		seed     uint64
-		kind     intent.LossKind
+		kind     string
 	}{
-		{"policies", 42026480, intent.InexactUndo},
-		{"policies", 42030240, intent.LostWrite},
+		{"policies", 42026480, "inexact undo"},
+		{"policies", 42030240, "lost write"},
+		{"policies", 42048736, "inexact undo"},
 		{"keys", 31103328, "mixed group"},
 		{"keys", 42033233, "mixed group"},
-		{"collisions", 33000075, intent.DisplacedEdit},
-		{"collisions", 33002237, intent.DisplacedEdit},
-		{"collisions", 33002250, intent.DisplacedEdit},
-		{"collisions", 33002755, intent.DisplacedEdit},
-		{"collisions", 33000462, intent.IncompleteSeparation},
-		{"collisions", 33001228, intent.IncompleteSeparation},
-		{"collisions", 33001783, intent.InexactUndo},
+		{"mixed", 42045632, "lost key update"},
+		{"collisions", 33000075, "displaced edit"},
+		{"collisions", 33002237, "displaced edit"},
+		{"collisions", 33002250, "displaced edit"},
+		{"collisions", 33002755, "displaced edit"},
+		{"collisions", 33000462, "incomplete separation"},
+		{"collisions", 33001228, "incomplete separation"},
+		{"collisions", 33001783, "inexact undo"},
 	} {
 		t.Run(fmt.Sprint(history.workload, "/seed=", history.seed), func(t *testing.T) {
-			require.Equal(t, []string{string(history.kind)}, surveyHistory(t, history.workload, history.seed, nil).FailureKinds)
+			require.Equal(t, []string{history.kind}, surveyHistory(t, history.workload, history.seed, nil).FailureKinds)
 		})
 	}
 }
