@@ -133,6 +133,11 @@ func (m *Manager) CreateAs(ctx context.Context, name, creator string) (Info, err
 	if err := m.node.CheckFullNode("a branch"); err != nil {
 		return Info{}, err
 	}
+	view := m.node.AcquireView()
+	err := view.CheckLocalTables() // the branch would copy their outdated rows
+	if view.Release(); err != nil {
+		return Info{}, err
+	}
 	created, err := m.reserveName(name)
 	if err != nil {
 		return Info{}, err

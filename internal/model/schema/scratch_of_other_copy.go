@@ -14,7 +14,7 @@ import (
 func (c *Catalog) RecreateOmittedObjects(branch *Catalog, changes, merged []Change, isWritten func(commit.TableID, commit.ColumnID) bool) []Change {
 	var omitted, needed []Change
 	for _, creation := range merged {
-		if c.LacksCreatedObject(&creation) && !endsDropped(&creation, merged) {
+		if c.LacksCreatedObject(&creation) && !endsDropped(&creation, merged) && !branch.hasTriggersOn(&creation) {
 			omitted = append(omitted, describeWithDependents(&creation, merged))
 		}
 	}
@@ -32,6 +32,12 @@ func (c *Catalog) RecreateOmittedObjects(branch *Catalog, changes, merged []Chan
 		net.addChangesOf(needed, merged)
 		recreated = net.changes
 	}
+}
+
+// hasTriggersOn reports whether creation makes a table that has a trigger in c. The other copy has dropped that too, so the table must not return without it.
+func (c *Catalog) hasTriggersOn(creation *Change) bool {
+	table := c.Tables[creation.Table]
+	return creation.Column == 0 && table != nil && len(c.listTriggerIDs(table)) > 0
 }
 
 // LacksCreatedObject reports whether change creates a database, table or column that c has never had.

@@ -8,6 +8,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/plan"
+	"github.com/dolthub/go-mysql-server/sql/transform"
 
 	"meshdb/internal/model/commit"
 	"meshdb/internal/model/schema"
@@ -50,8 +51,8 @@ func (t assignmentTracer) traceUpsertBackfills(assignments []sql.Expression, sou
 	if !slices.ContainsFunc(t.listTables(source), isReplicatedTable) || t.setsOriginalColumn(assignments) {
 		return
 	}
-	t.visitAssignments(assignments, func(field *expression.GetField, operand sql.Expression, target *table, column *schema.Column) {
-		if !t.hasInput(operand) || readsExistingCell(operand, field) {
+	t.visitAssignments(assignments, func(_ *expression.GetField, operand sql.Expression, target *table, column *schema.Column) {
+		if !t.hasInput(operand) || readsColumnNamed(operand, column.Name) || selectsColumnNamed(source, column.Name) {
 			return
 		}
 		if getTransaction(t.ctx).Statement.backfilledColumns.add(target.definition, column); column.Policy == schema.PolicySum {
@@ -60,10 +61,23 @@ func (t assignmentTracer) traceUpsertBackfills(assignments []sql.Expression, sou
 	})
 }
 
-// readsExistingCell reports whether operand, of ON DUPLICATE KEY UPDATE, has the field assigned outside VALUES().
-func readsExistingCell(operand sql.Expression, assigned *expression.GetField) bool {
-	return isFieldNamed(operand, assigned.Table(), assigned.Name()) ||
-		!typing.IsInsertedValue(operand) && slices.ContainsFunc(operand.Children(), func(child sql.Expression) bool { return readsExistingCell(child, assigned) })
+// readsColumnNamed reports whether operand has a table's column with the given name outside VALUES().
+func readsColumnNamed(operand sql.Expression, name string) bool {
+	field, isField := operand.(*expression.GetField)
+	return isField && field.Table() != "" && strings.EqualFold(field.Name(), name) ||
+		!typing.IsInsertedValue(operand) && slices.ContainsFunc(operand.Children(), func(child sql.Expression) bool { return readsColumnNamed(child, name) })
+}
+
+// selectsColumnNamed is readsColumnNamed for the select list of query. A condition, or a view's list, can name a column without passing its value on.
+func selectsColumnNamed(query sql.Node, name string) (found bool) {
+	transform.Inspect(query, func(node sql.Node) bool {
+		if projector, isProjector := node.(sql.Projector); isProjector {
+			found = found || slices.ContainsFunc(projector.ProjectedExprs(), func(selected sql.Expression) bool { return readsColumnNamed(selected, name) })
+		}
+		_, isNamed := node.(sql.Nameable)
+		return !isNamed
+	})
+	return found
 }
 
 func (t assignmentTracer) setsOriginalColumn(assignments []sql.Expression) (found bool) {

@@ -143,8 +143,9 @@ func (v *View) loadValue(ctx context.Context, fetch ValueFetcher, table *schema.
 // findReferencingKey returns the birth key of the row that was moved to rowKey and holds reference, or else rowKey.
 func (v *View) findReferencingKey(table *schema.Table, rowKey []byte, reference value.Value) []byte {
 	holders, _ := v.ListKeyHolders(table.ID, rowKey) // with a wrong key, a server can only refuse the request
+	hash := reference.GetReference().Hash            // a retype changes the kind
 	for _, holder := range holders {
-		if stored, _ := v.state.Get(kv.GetRowSpace(table.ID), []byte(holder.Key)); bytes.Contains(stored, reference) {
+		if stored, _ := v.state.Get(kv.GetRowSpace(table.ID), []byte(holder.Key)); bytes.Contains(stored, hash[:]) {
 			return []byte(holder.Key)
 		}
 	}

@@ -44,6 +44,8 @@ type Loss struct {
 	WasEmpty bool `json:"was_empty,omitempty"`
 	// AskedMembers are those that the node has caught up with since the Loss began.
 	AskedMembers []string `json:"asked_members,omitempty"`
+	// HasReturnedCommits is CaughtUp.HasReturnedCommits of any of them.
+	HasReturnedCommits bool `json:"has_returned_commits,omitempty"`
 	// RecordedAt is when the node last learned of a loss.
 	RecordedAt time.Time `json:"recorded_at,omitzero"`
 }

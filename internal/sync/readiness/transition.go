@@ -33,7 +33,7 @@ func (e LossReported) apply(s State) State {
 	added := &Loss{Reason: e.Member + " holds commits that this node once had", Commits: e.Commits, NeedsSync: true, RecordedAt: e.At.Round(0)}
 	if previous := s.Loss; previous != nil {
 		added.Reason, added.NeedsWitness, added.WasEmpty = previous.Reason, previous.NeedsWitness, previous.WasEmpty
-		added.IsReported, added.AskedMembers = previous.IsReported, previous.AskedMembers
+		added.IsReported, added.AskedMembers, added.HasReturnedCommits = previous.IsReported, previous.AskedMembers, previous.HasReturnedCommits
 		added.Commits = slices.Concat(previous.Commits, e.Commits)
 		slices.SortFunc(added.Commits, causal.Dot.Compare)
 		added.Commits = slices.Compact(added.Commits)
@@ -89,9 +89,9 @@ func (e CaughtUp) apply(s State) State {
 	}
 	if loss.NeedsSync && !e.PrecedesLoss {
 		updated := *loss
-		updated.AskedMembers = addMember(loss.AskedMembers, e.Member)
+		updated.AskedMembers, updated.HasReturnedCommits = addMember(loss.AskedMembers, e.Member), loss.HasReturnedCommits || e.HasReturnedCommits
 		updated.NeedsSync = (loss.NeedsWitness || loss.IsReported) && !e.isWitness(loss, updated.AskedMembers)
-		if !updated.NeedsSync || len(updated.AskedMembers) > len(loss.AskedMembers) {
+		if !updated.NeedsSync || len(updated.AskedMembers) > len(loss.AskedMembers) || updated.HasReturnedCommits != loss.HasReturnedCommits {
 			s.Loss = &updated
 		}
 	}
@@ -117,7 +117,7 @@ func (e CaughtUp) isWitness(loss *Loss, askedMembers []string) bool {
 		// Every member holds commits that an empty store lacks. Only a server knows where its last ones went: to the other servers.
 		return !e.Cluster.IsServer || !hasOtherServer
 	default:
-		return e.HasReturnedCommits || len(loss.Commits) > 0 || loss.IsReported
+		return e.HasReturnedCommits || loss.HasReturnedCommits || len(loss.Commits) > 0 || loss.IsReported
 	}
 }
 

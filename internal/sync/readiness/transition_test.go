@@ -104,3 +104,11 @@ func TestCheckNamesTheFirstObstacle(t *testing.T) {
 	require.ErrorContains(t, state.Check(StoreCondition{}), "accept-loss")
 	require.ErrorContains(t, State{}.Check(StoreCondition{}), "catching up")
 }
+
+func TestReturnedCommitsCountAfterALaterBundle(t *testing.T) {
+	cluster := Cluster{IsServer: true, OtherMembers: map[string]bool{"current": false, "stale": false, "scoped": false}, ScopedMembers: map[string]bool{"scoped": true}}
+	for _, hasReturnedCommits := range []bool{false, true} {
+		state := State{Loss: &Loss{NeedsSync: true, NeedsWitness: true}}.Apply(CaughtUp{Member: "current", HasReturnedCommits: hasReturnedCommits, Cluster: cluster})
+		require.Equal(t, hasReturnedCommits, state.Apply(CaughtUp{Member: "stale", Cluster: cluster}).Apply(CommitsReturned{}).Loss == nil)
+	}
+}
