@@ -102,6 +102,8 @@ because a key update now competes with each concurrent insert that it had not se
 
 Of 6,000 stores of format 4, from the seeds 60,001 and 63,001, three showed [a fault of another fix](keep-hides-concurrent-insert.md), and four list other conflicts after the upgrade. Three fail when they are continued, and none has a move.
 In 60561 and 65663 the revert of a deletion leaves another version in an open conflict than before. In 63184 the revert of a revert drops a losing value from a conflict that stays open. Those three are not traced.
+After that fix, 1 of 3,000 from seed 66,001 fails, by commits that all follow the upgrade. In 68461 a merge's pending deletion is concurrent with the `separate` of its row, and so stays under the old key.
+A concurrent deletion of the other row there ends its conflict, and the separated row is shown without one. No fix was tried.
 
 **Cost.** A merge or revert that deletes a row which has moved away scans that table once. A merge into a store that is older than format 4 reads the parent of each child
 that it writes. The rules for 5263, 31404, 32885, 10702, 50201, 52505, 39577, 55141 and 54401 can open a conflict that format 4 would not need. A key update of a row that format 3 had moved has one more mark.

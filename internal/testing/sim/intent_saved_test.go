@@ -209,6 +209,9 @@ func TestOpenSavedStoresStillFail(t *testing.T) {
 	} {
 		require.Equal(t, []string{string(kind)}, continueSavedHistory(t, filepath.Join(sampleDirectory, "open"), seed, nil).FailureKinds, "seed %d", seed)
 	}
+	for seed, kind := range map[uint64]intent.LossKind{63184: intent.LostWrite, 68461: intent.UndoneDeletion} {
+		require.Equal(t, []string{string(kind)}, continueSavedHistory(t, filepath.Join(sampleDirectory, "../histories4/open"), seed, nil).FailureKinds, "seed %d", seed)
+	}
 }
 
 func continueSavedHistory(t testing.TB, directory string, seed uint64, omittedSteps []int) historyResult {
