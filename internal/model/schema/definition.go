@@ -169,7 +169,7 @@ type StoredObject struct {
 	// HasResolvedNames is true for a view whose text gives each column its table. One of formats 1 to 4 has Sources instead.
 	HasResolvedNames bool         `json:",omitzero"`
 	Sources          *ViewSources `json:"-"`
-	// Origin is the first of the procedures or functions that this one continues, by CREATE OR REPLACE or a revert. Replay makes it ID if it is zero.
+	// Origin is the first of the procedures or functions that this one continues, by CREATE OR REPLACE or a revert. Replay sets a zero one; see withOrigin.
 	Origin ID `json:",omitzero"`
 	// CreatedUnixMicros, Definer and Collation do not count when two nodes' definitions are compared.
 	CreatedUnixMicros int64 `json:",omitzero"`

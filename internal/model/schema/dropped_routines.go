@@ -8,20 +8,34 @@ import (
 
 // This file tells which procedures and functions have taken the grants on their name with them.
 
+// LegacyRoutineOrigin is the Origin of each routine of formats 1 to 4, in which a grant covered all routines with its name.
+const LegacyRoutineOrigin ID = 1
+
 // withOrigin sets the Origin of a routine that continues no other.
 func (o StoredObject) withOrigin() StoredObject {
-	if o.Kind == ObjectProcedure || o.Kind == ObjectFunction {
-		o.Origin = cmp.Or(o.Origin, o.ID)
+	if o.Kind != ObjectProcedure && o.Kind != ObjectFunction {
+		return o
+	} else if o.IsCollationAssumed {
+		o.Origin = LegacyRoutineOrigin
 	}
+	o.Origin = cmp.Or(o.Origin, o.ID)
 	return o
+}
+
+// GetRoutineOrigin returns the Origin of the present routine with a name, or zero if there is none.
+func (c *Catalog) GetRoutineOrigin(databaseName string, kind ObjectKind, name string) ID {
+	if database := c.GetDatabase(databaseName); database != nil && database.GetObject(kind, name) != nil {
+		return database.GetObject(kind, name).Origin
+	}
+	return 0
 }
 
 // ListDroppedRoutines returns the dropped routines with a name, apart from those that formats 1 to 4 dropped. Unless includesContinued is
 // set, it omits those that the present routine continues.
 func (c *Catalog) ListDroppedRoutines(databaseName string, kind ObjectKind, name string, includesContinued bool) (dropped []ID) {
 	var presentOrigin ID
-	if database := c.GetDatabase(databaseName); database != nil && database.GetObject(kind, name) != nil && !includesContinued {
-		presentOrigin = database.GetObject(kind, name).Origin
+	if !includesContinued {
+		presentOrigin = c.GetRoutineOrigin(databaseName, kind, name)
 	}
 	for _, database := range c.state.databases {
 		for _, object := range database.objects {

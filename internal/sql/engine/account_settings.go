@@ -287,7 +287,7 @@ func (e *accountEdit) deleteGrants(isDeleted func(grant) bool) {
 // addGrant also writes a grant that is held, so that it outlasts the revocation of the administrator that wrote it first.
 func (e *accountEdit) addGrant(added grant) {
 	for _, key := range e.listGrantKeys(added) {
-		e.writeSetting(key, added.encodeValue(e.transaction.GetCatalog()))
+		e.writeSetting(key, added.encodeValue(e.transaction.GetCatalog(), e.accountSettings[key]))
 	}
 }
 

@@ -27,8 +27,8 @@ func (extendedProvider) Function(ctx *sql.Context, databaseName, name string) (s
 	case "database", "schema":
 		return sql.NewFunction0(name, func(*sql.Context) sql.Expression { return expression.NewLiteral(nil, types.LongText) }),
 			ctx.GetCurrentDatabase() == sql.InformationSchemaDatabaseName && getSession(ctx).state.hasSubstituteDatabase
-	case "user", "current_user":
-		return newUserFunction(name), true
+	case "current_user":
+		return newCurrentUserFunction(name), true
 	case "last_insert_id":
 		return sql.FunctionN{Name: name, Fn: newLastInsertID}, true
 	case "found_rows":

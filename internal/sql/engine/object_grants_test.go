@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"net"
 	"strings"
 	"testing"
 
@@ -64,6 +63,70 @@ func TestRoutineKeepsItsGrants(t *testing.T) {
 	peer.root.execute(migration + "; CREATE OR REPLACE FUNCTION f() RETURNS INT RETURN 4")
 	node.syncWith(peer)
 	ada.requireRows("SELECT f()", "4")
+}
+
+// createLegacyFunction stores f() as formats 1 to 4 did, without Collation and Origin. It replaces an existing f().
+func (n *testNode) createLegacyFunction(result string) (commitID string) {
+	database := getLatestCatalog(n.options.Store).GetDatabase("main")
+	return n.node.Write(func(writer *storetest.Writer) {
+		if replaced := database.GetObject(schema.ObjectFunction, "f"); replaced != nil {
+			require.NoError(n.root.t, writer.ChangeSchema(schema.DropObject(database.ID, replaced.ID)))
+		}
+		function := schema.StoredObject{Kind: schema.ObjectFunction, Name: "f", Statement: "CREATE FUNCTION f() RETURNS INT RETURN " + result}
+		require.NoError(n.root.t, writer.ChangeSchema(schema.CreateObject(database.ID, function)))
+	}).String()
+}
+
+func TestRevertOfLegacyReplacementKeepsGrants(t *testing.T) {
+	node := newTestNode(t)
+	node.createLegacyFunction("1")
+	node.root.execute("CREATE USER ada; GRANT EXECUTE ON FUNCTION main.f TO ada")
+	replacement := node.createLegacyFunction("2")
+	node.root.execute("CALL mesh_revert('" + replacement + "')")
+	ada := node.openSession("ada", "main")
+	ada.requireRows("SELECT f()", "1")
+	node.root.execute("DROP FUNCTION f; CREATE FUNCTION f() RETURNS INT RETURN 3")
+	ada.requireError("SELECT f()", 1370)
+	require.Equal(t, []schema.ID{schema.LegacyRoutineOrigin}, decodeRoutineGrant(nil, []byte{1}).origins)
+}
+
+func TestRevertOfRedeploymentRestoresGrants(t *testing.T) {
+	const grant = "GRANT EXECUTE ON FUNCTION main.f TO ada"
+	for name, testCase := range map[string]struct {
+		before, after string
+		isGranted     bool
+	}{
+		"granted on the first":  {grant, "DO 0", true},
+		"granted on both":       {grant, grant, true},
+		"granted on the second": {"DO 0", grant, false},
+		"revoked on the second": {grant, grant + "; REVOKE EXECUTE ON FUNCTION main.f FROM ada", false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			node := newTestNode(t)
+			node.root.execute("CREATE TABLE t (id INT); CREATE USER ada; GRANT SELECT ON t TO ada; CREATE FUNCTION f() RETURNS INT RETURN 1; " + testCase.before + "; DROP FUNCTION f")
+			drop := node.root.getLastCommit()
+			node.root.execute("CREATE FUNCTION f() RETURNS INT RETURN 2")
+			creation := node.root.getLastCommit()
+			node.root.execute(testCase.after + "; CALL mesh_revert('" + creation + "'); CALL mesh_revert('" + drop + "')")
+			if ada := node.openSession("ada", "main"); testCase.isGranted {
+				ada.requireRows("SELECT f()", "1")
+			} else {
+				ada.requireError("SELECT f()", 1370)
+			}
+		})
+	}
+}
+
+func TestDropOfUnrelatedRoutineKeepsGrants(t *testing.T) {
+	node := newTestNode(t)
+	peer := node.newPeer()
+	peer.root.execute("CREATE FUNCTION f() RETURNS INT RETURN 0; DROP FUNCTION f; CREATE PROCEDURE p() SELECT 0; DROP PROCEDURE p")
+	node.root.execute("CREATE USER ada; CREATE FUNCTION f() RETURNS INT RETURN 1; CREATE PROCEDURE p() SELECT 1; " +
+		"GRANT EXECUTE ON FUNCTION main.f TO ada; GRANT EXECUTE ON PROCEDURE main.p TO ada; CREATE OR REPLACE FUNCTION f() RETURNS INT RETURN 2")
+	node.syncWith(peer)
+	ada := node.openSession("ada", "main")
+	ada.requireRows("SELECT f()", "2")
+	ada.requireRows("CALL p()", "1")
 }
 
 func TestGrantDoesNotCoverOlderObjectOfBranch(t *testing.T) {
@@ -138,9 +201,19 @@ func TestCurrentUserIsTheDefiner(t *testing.T) {
 		require.NoError(t, writer.ChangeSchema(schema.CreateObject(writer.GetTable("patients").DatabaseID, function)))
 	})
 	ada := node.openSession("ada", "main")
-	ada.requireRows("SELECT get_definer(), get_invoker(), get_nested(), get_legacy(), CURRENT_USER()", "bob@% ada@localhost ada@% bob@% ada@% ada@%")
+	ada.requireRows("SELECT get_definer(), get_invoker(), get_nested(), get_legacy(), CURRENT_USER()", "bob@% ada@% ada@% bob@% ada@% ada@%")
 	ada.requireRows("SELECT `CURRENT_USER()` FROM definers", "bob@%")
-	ada.requireRows("SELECT * FROM definers, invokers, legacy", "bob@% bob@% ada@localhost ada@% ada@%")
-	ada.requireRows("INSERT INTO own VALUES ('', ''); UPDATE own SET client = CONCAT(client, ' ', CURRENT_USER()); SELECT * FROM own", "bob@% ada@localhost ada@%")
-	require.Equal(t, "10.1.2.3", getRemoteHost(&net.TCPAddr{IP: net.IPv4(10, 1, 2, 3)}))
+	ada.requireRows("SELECT * FROM definers, invokers, legacy", "bob@% bob@% ada@% ada@% ada@%")
+	ada.requireRows("INSERT INTO own VALUES ('', ''); UPDATE own SET client = CONCAT(client, ' ', CURRENT_USER()); SELECT * FROM own", "bob@% ada@% ada@%")
+}
+
+func TestUserMatchesStoredAccountNames(t *testing.T) {
+	node := newTestNode(t)
+	node.root.execute("CREATE USER ada; GRANT ALL ON main.* TO ada; CREATE TABLE patients (id INT PRIMARY KEY, author VARCHAR(80) DEFAULT (USER())); " +
+		"INSERT INTO patients VALUES (1, 'ada@%'), (2, 'bob@%'); CREATE VIEW own AS SELECT id FROM patients WHERE author = USER()")
+	node.createLegacyView("legacy", "SELECT id FROM patients WHERE author = USER()")
+	ada := node.openSession("ada", "main")
+	ada.requireRows("INSERT INTO patients (id) VALUES (3); SELECT author, USER() FROM patients WHERE id = 3", "ada@% ada@%")
+	ada.requireRows("SELECT id FROM own ORDER BY id", "1", "3")
+	ada.requireRows("SELECT id FROM legacy ORDER BY id", "1", "3")
 }

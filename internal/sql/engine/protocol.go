@@ -77,7 +77,6 @@ func (protocolHandler) ConnectionAuthenticated(connection *mysql.Conn) error {
 	client.reader.releaseStatement = client.releaseStatement
 	client.reader.attachTo(connection)
 	client.corrector.Conn, connection.Conn = connection.Conn, &client.corrector
-	client.session.remoteHost = getRemoteHost(connection.RemoteAddr())
 	client.session.resetState(sql.Client{User: user.User, Address: user.Host, Capabilities: connection.Capabilities})
 	updateStatusFlags(client.session.newContext(context.Background(), ""), connection)
 	return cmp.Or(client.session.applyHandshakeCharacterSet(connection), client.socket.SetDeadline(time.Time{}))

@@ -11,21 +11,32 @@ import (
 )
 
 // As in MySQL, dropping a procedure or function removes the grants on it. Any node can drop one, and only an administrator can write a
-// grant's setting. So the setting lists the drops that its GRANT had seen, and any other makes it void.
+// grant's setting. So the setting lists the drops that its GRANT had seen, and any other makes it void, unless the present routine
+// continues one for which it was given.
 
-func (g grant) listDroppedRoutines(catalog *schema.Catalog, includesContinued bool) []schema.ID {
-	if g.Routine == "" || g.isOnBuiltInProcedure() {
-		return nil
-	} else if g.IsProcedure {
-		return catalog.ListDroppedRoutines(g.Database, schema.ObjectProcedure, g.Routine, includesContinued)
+func (g grant) isOnStoredRoutine() bool { return g.Routine != "" && !g.isOnBuiltInProcedure() }
+
+func (g grant) getRoutineKind() schema.ObjectKind {
+	if g.IsProcedure {
+		return schema.ObjectProcedure
 	}
-	return catalog.ListDroppedRoutines(g.Database, schema.ObjectFunction, g.Routine, includesContinued)
+	return schema.ObjectFunction
 }
 
-// encodeValue returns the value of the settings of g.
-func (g grant) encodeValue(catalog *schema.Catalog) []byte {
+// encodeValue returns the value of a setting of g, which keeps the origins of its previousValue.
+func (g grant) encodeValue(catalog *schema.Catalog, previousValue []byte) []byte {
 	encoded := []byte{1}
-	for _, id := range g.listDroppedRoutines(catalog, true) {
+	if !g.isOnStoredRoutine() {
+		return encoded
+	}
+	var origins []schema.ID
+	if len(previousValue) > 0 {
+		origins = decodeRoutineGrant(&g, previousValue).origins
+	}
+	if origin := catalog.GetRoutineOrigin(g.Database, g.getRoutineKind(), g.Routine); origin != 0 && !slices.Contains(origins, origin) {
+		origins = append(origins, origin)
+	}
+	for _, id := range slices.Concat(catalog.ListDroppedRoutines(g.Database, g.getRoutineKind(), g.Routine, true), []schema.ID{0}, origins) {
 		encoded = binary.BigEndian.AppendUint64(encoded, uint64(id))
 	}
 	return encoded
@@ -36,21 +47,35 @@ type routineGrants map[string]routineGrant
 
 type routineGrant struct {
 	*grant
-	seenDrops []schema.ID
+	// origins holds the Origin of each routine for which the grant was given.
+	seenDrops, origins []schema.ID
+}
+
+// decodeRoutineGrant reads a value that is not empty. One of formats 1 to 4 has no IDs.
+func decodeRoutineGrant(held *grant, value []byte) routineGrant {
+	const idBytes = 8
+	var ids []schema.ID
+	for rest := value[1:]; len(rest) >= idBytes; rest = rest[idBytes:] {
+		ids = append(ids, schema.ID(binary.BigEndian.Uint64(rest)))
+	}
+	if separator := slices.Index(ids, 0); separator >= 0 {
+		return routineGrant{held, ids[:separator], ids[separator+1:]}
+	}
+	return routineGrant{held, ids, []schema.ID{schema.LegacyRoutineOrigin}}
+}
+
+func (g routineGrant) isVoid(catalog *schema.Catalog) bool {
+	return !slices.Contains(g.origins, catalog.GetRoutineOrigin(g.Database, g.getRoutineKind(), g.Routine)) &&
+		slices.ContainsFunc(catalog.ListDroppedRoutines(g.Database, g.getRoutineKind(), g.Routine, false), func(id schema.ID) bool { return !slices.Contains(g.seenDrops, id) })
 }
 
 func (s accountSettings) collectRoutineGrants(parsed grantCache) routineGrants {
-	const idBytes = 8
 	collected := routineGrants{}
 	for key, value := range s {
 		if !strings.HasPrefix(key, grantKeyPrefix) || len(value) == 0 {
 			continue
-		} else if held, _, err := parsed.parseKey(key); err == nil && held.Routine != "" && !held.isOnBuiltInProcedure() { // listHeldGrants reports the error
-			found := routineGrant{grant: held}
-			for rest := value[1:]; len(rest) >= idBytes; rest = rest[idBytes:] {
-				found.seenDrops = append(found.seenDrops, schema.ID(binary.BigEndian.Uint64(rest)))
-			}
-			collected[key] = found
+		} else if held, _, err := parsed.parseKey(key); err == nil && held.isOnStoredRoutine() { // listHeldGrants reports the error
+			collected[key] = decodeRoutineGrant(held, value)
 		}
 	}
 	return collected
@@ -66,7 +91,7 @@ type voidGrants struct {
 func (r routineGrants) findVoidGrants(catalog *schema.Catalog) *voidGrants {
 	void := &voidGrants{grants: r, catalog: catalog}
 	for _, key := range slices.Sorted(maps.Keys(r)) {
-		if slices.ContainsFunc(r[key].listDroppedRoutines(catalog, false), func(id schema.ID) bool { return !slices.Contains(r[key].seenDrops, id) }) {
+		if r[key].isVoid(catalog) {
 			void.keys = append(void.keys, key)
 		}
 	}

@@ -25,8 +25,6 @@ type Session struct {
 	id     uint32
 	// disconnect closes a client's socket. It is nil in process.
 	disconnect func()
-	// remoteHost is the address of a MySQL client on another machine.
-	remoteHost string
 	// account is nil until the login has completed.
 	account atomic.Pointer[sessionAccount]
 
