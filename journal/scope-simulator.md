@@ -93,7 +93,12 @@ alike. A full laptop does not: it fails an insert in one cluster, or writes anot
 Only the first two rows could be repaired later, by a merge rule that gives an insert a new generation if its base includes the deletion or key update. That would change a row's ID after its commit, on which its edits and children
 depend, and was not built. So those two remain open, with the scripts in `open/outside_keys`.
 
+Sending every marker and moved row's presence to every scope was tried. The insert of a deleted key then succeeded, and that of a renumbered one was refused. But each laptop got the keys of all clinics' deleted and renumbered rows,
+such as the names of allergies, and the tests of disclosure failed. Hashes of such keys can be guessed. A rule at the merge fails for another reason: a marker keeps no clock, and a scoped commit names only its base's heads,
+so no record can tell an insert that followed the deletion from a late one, which must stay hidden.
+
 The same argument covers what a full node writes to a row during a collision of two clinics' patients. The statement is the same whichever patient its author meant, so a scope that got it could get the other patient's value.
+Giving it to the scope of the shown insert does not help the other clinic, which is the one that `edit_of_collision_reaches_no_scope.py` asks for.
 
 The comparison used to omit these statements. `checkBlindWrite` now runs each on a copy of the laptop and its server, and requires what remains true: the write is refused, or its value is shown or in a conflict
 that its author lists, and no value disappears that the author did not hold. A statement counts as blind only if the two laptops' records show one of the differences above, and the statements
@@ -118,6 +123,7 @@ The flag `-watch` adds each change of the matching records to a history's trace.
 | FX 530242, 540212 | [An unsent child under another insert, and a child of an unsent deletion.](bugs/unsent-reference-loses-parent-silently.md) |
 | CX 540078 | [A resolution left its conflict open.](bugs/scoped-resolution-leaves-conflict-open.md) |
 | FX 530113; C 530006, 530153 | The oracle's. It missed the patient of an accepted visit that is itself an orphan, and that a row follows its ancestor to a new parent. |
+| FX 540310 | An unlisted orphan. It was not traced, and passes since the fix for 540212. |
 | FX 520197 | [An unlisted orphan](bugs/unsent-reference-loses-parent-silently.md), which is open. |
 | C 520140 | The comparison's. It did not know that a `restore` gives an allergy its patient's new key. |
 | CX 520013, 520232 | Blind writes of known kinds in other statements: a cascade or the action `delete` beside a hidden duplicate, and a `restore` of an outside row's `UNIQUE` value. |
@@ -129,3 +135,9 @@ The flag `-watch` adds each change of the matching records to a history's trace.
 A history under faults is not always repeatable, probably because its members' keys are random: F 500104 failed in 2 of 36 runs.
 
 Earlier surveys under faults found 13 failures in 292 histories, 7 in 500, 1 in about 500, and 2 in 300. Each found a new kind, so more can remain.
+
+## Open
+
+| Seed | Fault |
+|---|---|
+| C 550136 | Two inserts of a visit had patients of one clinic, and the hidden insert's patient was deleted. Only a shown reference follows a deleted parent, so the laptop lacked that insert, and its new result was a conflict. Opening every such insert would repeat [a wrong patient](bugs/author-shows-collided-visit-under-other-patient.md); opening it beside a readable shown insert was not tried. |

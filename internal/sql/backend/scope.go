@@ -18,6 +18,7 @@ import (
 	"meshdb/internal/model/value"
 	"meshdb/internal/storage/derive"
 	"meshdb/internal/storage/kv"
+	"meshdb/internal/storage/scoping"
 	"meshdb/internal/storage/store"
 )
 
@@ -232,7 +233,7 @@ func hasRandomKey(table *schema.Table, values []value.Value) bool {
 }
 
 // checkTransfer refuses to give another owner to all the concurrent inserts that a row stands for. The write could mean any one of them, so no
-// scope would get the row.
+// scope would get the row. A move to a parent with the same root value works.
 func (w rowWriter) checkTransfer(table *schema.Table, before, after []value.Value) error {
 	provider := getTransaction(w.ctx).provider
 	if before == nil || w.path.Depth > 0 || provider.scopeAuthority == nil || isTemporary(w.source.branchName) || !w.source.HasConflicts(table.ID) {
@@ -254,6 +255,8 @@ func (w rowWriter) checkTransfer(table *schema.Table, before, after []value.Valu
 	// A reference to another owner outlasts the write, and keeps its insert in that owner's scopes.
 	if !row.HasCollision(table) || slices.ContainsFunc(references, func(other scope.Reference) bool { return !bytes.Equal(other.Key, references[0].Key) }) {
 		return nil
+	} else if canMove, err := scoping.CanMoveCollision(w.source.GetView(), rule, row, table.AppendKey(nil, &schema.Index{Positions: rule.Positions}, after)); canMove || err != nil {
+		return err
 	}
 	return mysql.NewSQLError(mysql.EROptionPreventsStatement, "", "cannot change %s.%s, which assigns the row to scopes, while that row stands for several "+
 		"concurrent inserts; first resolve its conflicts, with separate if they are different entities", table.Name, table.Columns[rule.Positions[0]].Name)

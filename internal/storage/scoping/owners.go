@@ -25,14 +25,28 @@ func RecordOwners(target *store.Store, getDefinitions func() (*scope.Definitions
 			rules = scope.NewRules(view.GetCatalog(), definitions)
 			cached.Store(rules)
 		}
-		finder := ownerFinder{&Selector{state: view.GetState()}, map[derive.RowID][]scope.RootValue{}}
-		return func(table commit.TableID, id merge.RowID) (owner scope.Owner, _ error) {
-			if rule := rules.ByTable[table]; rule != nil && rule.Positions != nil {
-				owner = finder.findOwner(rule, finder.loadRow(rule.Table, id))
-			}
-			return owner, finder.err
-		}, nil
+		return commitOwners{newOwnerFinder(view), rules}, nil
 	})
+}
+
+// commitOwners implements store.OwnerFinder.
+type commitOwners struct {
+	finder ownerFinder
+	rules  *scope.Rules
+}
+
+func (o commitOwners) FindOwner(table commit.TableID, id merge.RowID) (owner scope.Owner, _ error) {
+	if rule := o.rules.ByTable[table]; rule != nil && rule.Positions != nil {
+		owner = o.finder.findOwner(rule, o.finder.loadRow(rule.Table, id))
+	}
+	return owner, o.finder.err
+}
+
+func (o commitOwners) SplitReferences(operation *commit.Operation) error {
+	if rule := o.rules.ByTable[operation.Table]; rule != nil {
+		o.finder.splitReference(rule, operation)
+	}
+	return o.finder.err
 }
 
 // ownerFinder serves one commit. Its Selector only loads rows.

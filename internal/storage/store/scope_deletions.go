@@ -12,8 +12,12 @@ import (
 	"meshdb/internal/storage/derive"
 )
 
-// OwnerFinder returns the owner of a row in one view.
-type OwnerFinder func(commit.TableID, merge.RowID) (scope.Owner, error)
+// OwnerFinder applies the scopes' rules to the rows of one view.
+type OwnerFinder interface {
+	FindOwner(commit.TableID, merge.RowID) (scope.Owner, error)
+	// SplitReferences gives each insert of a collision its own reference, if the operation moves that within its scopes.
+	SplitReferences(*commit.Operation) error
+}
 
 // SetOwnerSource makes each local deletion record its row's owner. newFinder returns nil if the cluster has no scopes.
 func (s *Store) SetOwnerSource(newFinder func(*View) (OwnerFinder, error)) {
@@ -30,8 +34,8 @@ func (c *localCommit) recordOwners() error {
 	if !errors.Is(err, errHasDeletion) {
 		return err
 	}
-	findOwner, err := (*newFinder)(c.base)
-	if findOwner == nil {
+	finder, err := (*newFinder)(c.base)
+	if finder == nil {
 		return err
 	}
 	movedRows := map[derive.RowID]merge.RowID{} // by present key
@@ -55,7 +59,7 @@ func (c *localCommit) recordOwners() error {
 				} else if !isGuarded || !write.Origin.IsZero() {
 					continue
 				}
-				owner, err := findOwner(operation.Table, id)
+				owner, err := finder.FindOwner(operation.Table, id)
 				if err != nil {
 					return nil, err
 				}
@@ -63,6 +67,44 @@ func (c *localCommit) recordOwners() error {
 					owner.MovedRow = id
 				}
 				write.Value = merge.ReplaceOwner(write.Value, owner.Encode())
+			}
+			rewritten = commit.AppendOperation(rewritten, operation)
+		}
+		return rewritten, nil
+	})
+}
+
+// splitMovedCollisions applies OwnerFinder.SplitReferences to the operations of an SQL transaction on tables with a collision.
+func (c *localCommit) splitMovedCollisions() error {
+	newFinder, hasCollision := c.base.Store.newOwnerFinder.Load(), false
+	if newFinder == nil || c.commit.Kind != commit.KindWrite || c.options.IsMarked {
+		return nil
+	}
+	isColliding := func(table commit.TableID) bool {
+		counts := c.base.GetTableCounts(table)
+		return counts.Colliding > 0 && counts.Conflicts > 0
+	}
+	err := c.scanBody(func(part *commit.Commit) error {
+		for body := part.Body; len(body) > 0 && !hasCollision; {
+			table, _, length := commit.MeasureOperation(body)
+			hasCollision, body = isColliding(table), body[length:]
+		}
+		return nil
+	})
+	if err != nil || !hasCollision {
+		return err
+	}
+	finder, err := (*newFinder)(c.base)
+	if finder == nil {
+		return err
+	}
+	return c.rewriteBody(func(body []byte) (rewritten []byte, _ error) {
+		for operation, err := range commit.ReadOperations(body) {
+			if err == nil && len(operation.Supersedes) > 0 && isColliding(operation.Table) {
+				err = finder.SplitReferences(operation)
+			}
+			if err != nil {
+				return nil, err
 			}
 			rewritten = commit.AppendOperation(rewritten, operation)
 		}

@@ -81,7 +81,7 @@ func (t *Transaction) Commit(ctx context.Context, options CommitOptions) (Commit
 		err = t.pinLazyValues(ctx, local)
 	}
 	if err == nil {
-		err = local.recordOwners()
+		err = cmp.Or(local.splitMovedCollisions(), local.recordOwners())
 	}
 	if options.Kind != commit.KindWrite {
 		err = cmp.Or(t.checkEpochReads(), err)

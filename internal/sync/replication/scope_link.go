@@ -313,7 +313,8 @@ func (s *scopeExchange) receivePruned(pruned *Pruned) error {
 	}
 	// This node can have received that base since its request.
 	if refused := s.link.requester.findUnanswered(pruned.ID); refused != nil && s.holdsPeerBase && !slices.ContainsFunc(slices.Collect(maps.Values(refused.missing)), isHeld) {
-		return fmt.Errorf("the log of %s lacks commits that it has not uploaded; run `meshdb repair --peer` on it", s.link.options.Member)
+		return fmt.Errorf("the log of %s lacks commits that it has not uploaded; run `meshdb repair --peer` on it, "+
+			"unless a laptop of its scope has had another scope, in which case both need a server first", s.link.options.Member)
 	}
 	s.link.machine.abandonUnanswered(s.link)
 	return nil

@@ -22,10 +22,11 @@ var ErrBaseMissing = errors.New("this node lacks commits that the scoped node al
 
 // Exporter makes the downloads of one store. It is safe for concurrent use.
 type Exporter struct {
-	store   *store.Store
-	indexer *scoping.Indexer // nil on a scoped node
-	shared  sharedDeltas
-	claims  atomic.Pointer[autoincrement.ClaimList]
+	heldNodes heldNodes
+	store     *store.Store
+	indexer   *scoping.Indexer // nil on a scoped node
+	shared    sharedDeltas
+	claims    atomic.Pointer[autoincrement.ClaimList]
 }
 
 // OpenExporter returns the only exporter of source, which must be closed before that. From then on, its deletions record their owners.
@@ -113,6 +114,7 @@ func (e *Exporter) startFromIndex(ctx context.Context, scopeName string, request
 	for _, tip := range slices.Concat(request.Base.Vector, request.TailTips) {
 		isHeld[d.view.GetNodeName(tip)] = true
 	}
+	e.heldNodes.unite(scopeName, isHeld)
 	base := store.ScopeState{Name: scopeName, Cursor: delta.Cursor, Heads: d.view.GetHeads(), CommitCount: d.view.GetCommitCount(), Digest: d.view.GetCommitSet()}
 	for path := range d.view.GetPaths().IterateTips() {
 		if isHeld[path.Last.Node] || delta.IsScopeNode(path.Last.Node) {

@@ -123,3 +123,13 @@ func TestCursorsAreComparableAfterCrash(t *testing.T) {
 	defer download.Close()
 	assert.True(t, slices.ContainsFunc(download.ListEarlierCursors(), func(earlier scope.Cursor) bool { return earlier.Includes(cursor) }))
 }
+
+func TestScopeGetsTheNodesThatAReassignedMemberHolds(t *testing.T) {
+	server, moved := newClinic(t)
+	former, colleague := scopetest.NewLaptop(server, "former", "north"), scopetest.NewLaptop(server, "colleague", "south")
+	former.Run("UPDATE visits SET note = 'north edit'")
+	former.Sync(server)
+	moved.Sync(server)
+	server.Run("CALL mesh_assign_scope('laptop', 'south')")
+	assert.ElementsMatch(t, moved.Sync(server).Base.Vector, colleague.Sync(server).Base.Vector)
+}

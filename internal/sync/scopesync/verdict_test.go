@@ -183,3 +183,31 @@ func TestCopyOfInsertedClinicDoesNotOutlastTransfer(t *testing.T) {
 	laptop.Sync(server)
 	requireNoSecret(t, laptop)
 }
+
+func TestCollisionMovesToAnotherParentOfItsScope(t *testing.T) {
+	const listVisit = "SELECT patient, note FROM visits WHERE id = 11"
+	for _, writerName := range []string{"server", "laptop"} {
+		server, laptop := newClinic(t)
+		south := scopetest.NewLaptop(server, "second", "south")
+		laptop.Run("INSERT INTO visits VALUES (11, 1, 1, 'first')")
+		separated := laptop.Run(getLastCommit)[0]
+		server.Run("INSERT INTO patients VALUES (3, 1, NULL, 'Ben'), (4, 1, NULL, 'Cem');\nINSERT INTO visits VALUES (11, 1, 1, 'second')")
+		laptop.Sync(server)
+		_, err := server.TryRun("UPDATE visits SET patient = 2 WHERE id = 11")
+		require.ErrorContains(t, err, "first resolve its conflicts")
+		map[string]*scopetest.Node{"server": server, "laptop": laptop}[writerName].Run("UPDATE visits SET patient = 4 WHERE patient = 1;\nUPDATE visits SET patient = 3 WHERE patient = 4")
+		laptop.Sync(server)
+		assert.Equal(t, []string{"update|visits|[11]|note"}, listConflicts(laptop))
+
+		server.Run("UPDATE patients SET clinic = 2 WHERE id IN (1, 4)")
+		laptop.Sync(server)
+		south.Sync(server)
+		assert.Equal(t, server.Run(listVisit), laptop.Run(listVisit))
+		assert.NotRegexp(t, "first|second", south.DescribeStoredRecords())
+
+		server.Run(fmt.Sprintf("CALL mesh_resolve('%s', 'separate', '%s', '[12]')", server.Run("SELECT id FROM mesh_conflicts")[0], separated))
+		laptop.Sync(server)
+		assert.Equal(t, []string{"11|3|second", "12|3|first"}, laptop.Run("SELECT id, patient, note FROM visits WHERE id > 10"))
+		assert.Empty(t, listConflicts(server))
+	}
+}

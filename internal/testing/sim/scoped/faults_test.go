@@ -3,6 +3,7 @@ package scoped
 import (
 	"flag"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -67,6 +68,8 @@ type faultHistory struct {
 	reverts     []statement
 	backups     map[*node]*vfs.MemFS
 	hasLostDisk bool
+	// hasReassignment is true once a laptop can meet a colleague that does not know its new scope.
+	hasReassignment bool
 }
 
 func TestPromisesHoldUnderFaults(t *testing.T) {
@@ -77,13 +80,31 @@ func TestPromisesHoldWithCrossReferences(t *testing.T) {
 	runFewSeeds(t, []uint64{1, 241, 1077, 100796, 100806, 300229, 520000, 530113, 530242, 540212}, func(t *testing.T, seed uint64) { runFaultHistory(t, seed, true) })
 }
 
-func runFaultHistory(t *testing.T, seed uint64, hasCrossReferences bool) {
+func TestPromisesHoldWithReassignments(t *testing.T) {
+	runFewSeeds(t, []uint64{1, 2}, func(t *testing.T, seed uint64) { runFaultHistory(t, seed, false, (*faultHistory).reassignLaptop) })
+}
+
+// reassignLaptop gives a laptop a random scope in one of 25 steps.
+func (h *faultHistory) reassignLaptop() {
+	if laptop, clinic := chooseItem(h.workload, h.laptops...), chooseItem(h.workload, "1", "2"); h.random.IntN(25) == 0 {
+		h.hasReassignment = true
+		h.logStep(h.servers[0], "assignment of %s to scope %s", laptop, clinic)
+		h.servers[0].Run(fmt.Sprintf("CALL mesh_assign_scope('%s', '%s')", laptop, clinic))
+		h.servers[0].driver.NotifyCommit()
+	}
+}
+
+// runFaultHistory calls extraSteps before each step.
+func runFaultHistory(t *testing.T, seed uint64, hasCrossReferences bool, extraSteps ...func(*faultHistory)) {
 	h := &faultHistory{workload: newWorkload(t, seed, seed%2 == 0), acknowledged: map[*node][]causal.Dot{}, seenSteps: map[string][]string{}, backups: map[*node]*vfs.MemFS{}}
 	h.fleet = newFleet(t, seed, true, false, h.workload.getTime)
 	if hasCrossReferences {
 		h.addCrossReferences(h.fleet)
 	}
 	for h.step = 1; h.step <= stepCount; h.step++ {
+		for _, runExtraStep := range extraSteps {
+			runExtraStep(h)
+		}
 		h.runStep()
 		h.Run(time.Duration(h.random.IntN(1<<h.random.IntN(13))) * time.Millisecond)
 		h.logWatchedRecords(h.fleet, "scoped")
@@ -200,9 +221,12 @@ func (n *node) finishStatement(isAccepted bool) bool {
 	return isAccepted
 }
 
+// reassignmentErrorPattern matches the refusals of two laptops of which one has not heard of the other's scope, or of its former colleagues; see open/scoped_sync.
+var reassignmentErrorPattern = regexp.MustCompile("as a member of its scope; sync it with a server|has had another scope")
+
 func (h *faultHistory) checkLinks() {
 	h.links = slices.DeleteFunc(h.links, func(end *replicationtest.End) bool {
-		if err := end.Link.GetError(); err != nil {
+		if err := end.Link.GetError(); err != nil && (!h.hasReassignment || !reassignmentErrorPattern.MatchString(err.Error())) {
 			require.Regexp(h.t, "was cut|stopped|sync it with another server|sync (both|each) with", err.Error())
 		}
 		return end.IsClosed()
@@ -212,7 +236,10 @@ func (h *faultHistory) checkLinks() {
 // checkLaptops requires causal order and no outside value on each laptop, and the scope of each server that has the same commits.
 func (h *faultHistory) checkLaptops() {
 	for _, laptop := range h.laptops {
-		commitSet := laptop.getCommitSet()
+		commitSet, view := laptop.getCommitSet(), laptop.AcquireView()
+		laptop.clinic = view.GetScope().Name
+		hasFormerTail := view.HasTailOfFormerScope() // its values stay stored until a server has them
+		view.Release()
 		if commitSet == laptop.checkedCommitSet {
 			continue
 		}
@@ -222,10 +249,12 @@ func (h *faultHistory) checkLaptops() {
 			isShown[step] = true
 			require.False(h.t, slices.ContainsFunc(h.seenSteps[step], func(seen string) bool { return !isShown[seen] }), "%s shows step %s without its past", laptop, step)
 		}
-		h.requireListedOrphans(laptop)
+		if !hasFormerTail { // which hides its inserts, and so a parent that one collides with
+			h.requireListedOrphans(laptop)
+		}
 		for _, record := range scopetest.DescribeStoredRecords(h.t, laptop.Store) {
 			for _, text := range valuePattern.FindAllString(record, -1) {
-				require.True(h.t, h.mayHold(laptop.clinic, text), "%s holds %s, written for %v, in %s", laptop, text, h.values[text].row, record)
+				require.True(h.t, h.mayHold(laptop.clinic, text) || hasFormerTail && h.values[text].authorClinic != "", "%s holds %s, written for %v, in %s", laptop, text, h.values[text].row, record)
 			}
 		}
 		for _, server := range h.servers {
@@ -240,6 +269,9 @@ func (h *faultHistory) checkLaptops() {
 // While n has a tail, so does the delete conflict of a renumbered owner; see open/scoped_sync.
 func (h *faultHistory) requireListedOrphans(n *node) {
 	listed := slices.Concat(listConflictKeys(n, "foreign_key"), listConflictKeys(n, "update"))
+	if len(n.replica.ListTail()) > 0 { // a resolution can keep the outside parent
+		listed = append(listed, h.resolvedParentKeys...)
+	}
 	for parent, tables := range childTables {
 		for _, table := range tables {
 			condition := "parent NOT IN (SELECT id FROM " + parent + ")"

@@ -74,6 +74,8 @@ type workload struct {
 	deletedRows []shownRow
 	// hasCrossReferences is true if the tables have the columns of crossReferenceSchema.
 	hasCrossReferences bool
+	// resolvedParentKeys has the table and key of each row whose update conflict of the column parent a laptop has resolved.
+	resolvedParentKeys [][2]string
 }
 
 // statement has a text, and the effect on the oracle if that succeeds.
@@ -302,6 +304,9 @@ func (w *workload) drawResolution(n *node) (_ statement, isFound bool) {
 		action = chooseItem(w, "'keep'", fmt.Sprintf("'choose', '%s'", fields[5]), fmt.Sprintf("'separate', '%s', '[%d]'", fields[5], 1000+w.step))
 	}
 	return statement{text: fmt.Sprintf("CALL mesh_resolve('%s', %s)", fields[4], action), recordEffect: func() {
+		if n.clinic != "" && fields[2] == "update" && fields[3] == "parent" {
+			w.resolvedParentKeys = append(w.resolvedParentKeys, [2]string(fields))
+		}
 		if entities := w.listEntitiesOfKey([2]string(fields)); strings.HasPrefix(action, "'separate'") {
 			w.addKey(fields[0], fmt.Sprintf("[%d]", 1000+w.step), entities...)
 			w.remainingEntities = append(w.remainingEntities, listRemainingEntities(n, fields[0], fmt.Sprint(1000+w.step), entities)...)
