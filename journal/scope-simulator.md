@@ -128,7 +128,7 @@ The flag `-watch` adds each change of the matching records to a history's trace.
 | C 520140 | The comparison's. It did not know that a `restore` gives an allergy its patient's new key. |
 | CX 520013, 520232 | Blind writes of known kinds in other statements: a cascade or the action `delete` beside a hidden duplicate, and a `restore` of an outside row's `UNIQUE` value. |
 | FX 510188 | The oracle's. A resolution decides for the inserts of a row's former key, but the oracle followed only one of two key updates. |
-| C 510249, 510404 | Blind writes to a collision with an outside insert, which the comparison recognized only in the statement's row and its ancestors. These reached it by a cascade, and as the new parent. |
+| C 510249, 510404; CX 700248 | Blind writes to a collision with an outside insert, which the comparison recognized only in the statement's row and its ancestors. These reached it by a cascade, and as the new parent. |
 | CX 200219 | The comparison's. A row with two concurrent deletions is listed under the key of the one with the higher epoch, and the fleets' nodes had drawn different epochs. An epoch's first bytes now follow from its node. |
 | CX 400049 | A blind write. A reference to a value in a `unique` conflict means each holder that its author has. When the laptop's holder was deleted, the scoped fleet listed an orphan, and the full one gave the row to the other clinic's patient. Refusing the reference would stop daily work for a result that is no worse, so it runs on a copy. |
 

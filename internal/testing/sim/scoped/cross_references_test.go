@@ -34,13 +34,14 @@ func (w *workload) drawCrossReference(n *node) (_ statement, isFound bool) {
 		return statement{}, false
 	}
 	row, other, table := chooseItem(w, rows...), chooseItem(w, rows...), chooseItem(w, "visits", "results")
-	text, childQueries := "", []string(nil)
+	text, childQueries, newParent := "", []string(nil), shownRow{}
 	switch draw, modifier := w.random.IntN(20), chooseItem(w, "", "IGNORE"); {
 	case draw < 4:
 		text = fmt.Sprintf("UPDATE patients SET chart = %d WHERE id = %s", w.random.IntN(8), row.patient)
 		childQueries = w.listCrossReferenceQueries(shownRow{table: "patients", id: row.patient})
 	case draw < 10:
 		text = fmt.Sprintf("UPDATE %s %s SET donor = %s WHERE id = %s", modifier, table, other.patient, row.id)
+		newParent = shownRow{table: "patients", id: other.patient, patient: other.patient}
 	case draw < 14:
 		chart := w.random.IntN(8)
 		text = fmt.Sprintf("UPDATE %s %s SET chart = %d WHERE id = %s", modifier, table, chart, row.id)
@@ -56,5 +57,5 @@ func (w *workload) drawCrossReference(n *node) (_ statement, isFound bool) {
 			"ALTER TABLE patients MODIFY clinic VARCHAR(9) COMMENT '%s'",
 		), table)
 	}
-	return statement{text: text, recordEffect: func() {}, row: row, childQueries: childQueries}, true
+	return statement{text: text, recordEffect: func() {}, row: row, childQueries: childQueries, newParent: newParent}, true
 }

@@ -28,7 +28,7 @@ func TestScopedAndFullLaptopsGiveEqualResults(t *testing.T) {
 }
 
 func TestScopedAndFullLaptopsGiveEqualResultsWithCrossReferences(t *testing.T) {
-	runFewSeeds(t, []uint64{1, 3016, 200219, 400049, 400098, 510325, 520013, 520232, 540078}, func(t *testing.T, seed uint64) { runPairHistory(t, seed, true) })
+	runFewSeeds(t, []uint64{1, 3016, 200219, 400049, 400098, 510325, 520013, 520232, 540078, 700248}, func(t *testing.T, seed uint64) { runPairHistory(t, seed, true) })
 }
 
 func runPairHistory(t *testing.T, seed uint64, hasCrossReferences bool) {

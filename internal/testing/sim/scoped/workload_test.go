@@ -89,7 +89,7 @@ type statement struct {
 	childQueries []string
 	// freesKey is true if the statement deletes row.
 	freesKey bool
-	// newParent is the patient to which the statement moves the children of row.
+	// newParent is the patient to which the statement makes existing rows refer.
 	newParent shownRow
 }
 
