@@ -134,6 +134,7 @@ The flag `-watch` adds each change of the matching records to a history's trace.
 
 A history under faults is not always repeatable, probably because its members' keys are random: F 500104 failed in 2 of 36 runs.
 
+The last survey ran the seeds 700000 to 700499 of each of the four tests. None disclosed a value, and only CX 700248 failed. The six before it, of 800 to 2,400 histories each, had 1 to 6 failures each.
 Earlier surveys under faults found 13 failures in 292 histories, 7 in 500, 1 in about 500, and 2 in 300. Each found a new kind, so more can remain.
 
 ## Open

@@ -63,7 +63,9 @@ func (f ownerFinder) splitReference(rule *scope.Rule, operation *commit.Operatio
 			writes = append(writes, write)
 		}
 		// The update has kept the replaced references as pending copies, by which the row would follow its former parent.
-		isReplaced := func(other commit.Write) bool { return other.Column == column.ID && other.Generation == write.Generation }
+		isReplaced := func(other commit.Write) bool {
+			return other.Column == column.ID && other.Generation == write.Generation
+		}
 		index := slices.IndexFunc(operation.Writes, isReplaced)
 		operation.Writes = slices.Insert(slices.DeleteFunc(operation.Writes, isReplaced), index, writes...)
 	}
