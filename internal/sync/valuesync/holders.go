@@ -34,12 +34,15 @@ func (e *Exchange) queryServers(ctx context.Context, query func(context.Context,
 	queries.Wait()
 }
 
-// findHolders asks the responsive servers, and returns for each of keys the other servers that hold it.
+// findHolders asks the responsive servers, and returns for each of keys the other servers that hold it. A key without an answer has no entry.
 func (e *Exchange) findHolders(ctx context.Context, kind replication.ValueQueryKind, keys []valuestore.Key) map[valuestore.Key][]string {
 	holders := map[valuestore.Key][]string{}
 	e.queryServers(ctx, func(ctx context.Context, link *Link) {
 		// A server that fails to answer counts as no holder.
 		_ = link.queryKeys(ctx, kind, keys, func(key valuestore.Key, state replication.ValueState) {
+			if _, isAnswered := holders[key]; !isAnswered {
+				holders[key] = nil
+			}
 			if state.IsHeld {
 				state.OtherHolders = append(state.OtherHolders, link.peer.Name)
 			}
@@ -54,10 +57,30 @@ func (e *Exchange) findHolders(ctx context.Context, kind replication.ValueQueryK
 }
 
 // WaitForHolders returns once serverCount other servers hold each of keys durably, according to the connected servers.
+//
+// A confirmed value that no server holds is lost or collected. It is offered again, and no longer awaited if a server that has this node's
+// commits answers that nothing references it.
 func (e *Exchange) WaitForHolders(ctx context.Context, keys []valuestore.Key, serverCount int) error {
+	isWithdrawn := map[valuestore.Key]bool{}
 	for interval := minHolderQueryInterval; len(keys) > 0; interval = min(2*interval, maxHolderQueryInterval) {
 		holders := e.findHolders(ctx, replication.QueryHolders, keys)
-		keys = slices.DeleteFunc(slices.Clone(keys), func(key valuestore.Key) bool { return len(holders[key]) >= serverCount })
+		var outdated []valuestore.Pin
+		keys = slices.DeleteFunc(slices.Clone(keys), func(key valuestore.Key) bool {
+			names, isAnswered := holders[key]
+			if !isAnswered || len(names) > 0 {
+				return len(names) >= serverCount
+			}
+			pin, _ := e.values.FindPin(key)
+			if pin.State == valuestore.PinConfirmed && !isWithdrawn[key] {
+				outdated, isWithdrawn[key] = append(outdated, pin), true
+			}
+			return pin.State == valuestore.PinUnneeded && isWithdrawn[key]
+		})
+		e.confirmationMutex.Lock()
+		err := e.values.WithdrawAnswers(outdated...)
+		if e.confirmationMutex.Unlock(); err != nil {
+			return err
+		}
 		if len(keys) > 0 && concurrent.Sleep(ctx, interval) != nil {
 			return fmt.Errorf("%d of its lazy values are on fewer than %d other servers: %w", len(keys), serverCount, context.Cause(ctx))
 		}
