@@ -25,7 +25,7 @@ The same number showed that, before the repair, a node served the rolled-back ro
 | Refuse each commit that is rebuilt without its log entry | The insert of one row, which the next commit had updated, was refused although it was whole. |
 | Refuse each overwrite after a lost commit | Nearly every lossy repair needed the flag. An update to another value is the user's own choice of the row's state, so only deletions and NULL count. |
 
-**Cost.** One more key in each batch with a node-local write, up to 10 bytes in the summary, and three more scans of the files in a repair. A log of format 4 has no numbers, so its damage makes all node-local rows uncertain.
+**Cost.** One more key in each batch with a node-local write, up to 10 bytes in the summary, and three more scans of the files in a repair. A log that format 4 wrote has no numbers, so its damage makes all node-local rows uncertain.
 A repair that only loses whole commits still exits with status 0, and lists them.
 
 **Tests.** `TestRepairRefusesPartialResultsOfADestroyedLogRecord`, `TestRepairShowsNoOutdatedLocalRowWithoutARefusal`, `TestDamageIsNeverSilent`, and the scripts

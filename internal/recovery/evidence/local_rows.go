@@ -19,10 +19,11 @@ import (
 // localRow is what the files hold of a row of a node-local table.
 type localRow struct {
 	// stored is the state with the highest clock. An ingested one has no sequence number.
-	stored                                 []byte
-	clock, deletionClock                   causal.Clock
-	sequenceNumber, deletionSequenceNumber uint64
-	largeValues                            map[commit.Reference][]byte
+	stored                 []byte
+	clock, deletionClock   causal.Clock
+	position               damage.EntryPosition
+	deletionSequenceNumber uint64
+	largeValues            map[commit.Reference][]byte
 	// isInLaterLog and isInLaterTable are true for a row with an entry that the rollback can have discarded.
 	isInLaterLog, isInLaterTable, hasDeletion bool
 }
@@ -32,7 +33,7 @@ func (r *localRow) isDeleted() bool {
 	if r.deletionClock != 0 {
 		return r.deletionClock > r.clock
 	}
-	return r.sequenceNumber < r.deletionSequenceNumber
+	return r.position.SequenceNumber < r.deletionSequenceNumber
 }
 
 // LocalRowState is the last readable state of a row of a node-local table.
@@ -83,12 +84,13 @@ func ScanLocalRows(ctx context.Context, scan LocalRowScan, table *schema.Table, 
 			row.hasDeletion, row.deletionSequenceNumber = true, max(row.deletionSequenceNumber, entry.SequenceNumber)
 		case record.DecodeSeparated(entry.Value, func(*merge.Version) error { return nil }) == nil && len(record.Versions) > 0:
 			if row := getRow(key); record.Versions[0].Clock >= row.clock {
-				row.stored, row.clock, row.sequenceNumber = bytes.Clone(entry.Value), record.Versions[0].Clock, max(row.sequenceNumber, entry.SequenceNumber)
+				row.stored, row.clock = bytes.Clone(entry.Value), record.Versions[0].Clock
+				row.position.Add(entry)
 			}
 		}
 	})
 	for key, row := range rows {
-		if row.stored != nil && !row.isDeleted() && scan.Unreadable.mayReplaceLocalRow(kv.GetRowSpace(table.ID).GetKey([]byte(key)), row.sequenceNumber) {
+		if row.stored != nil && !row.isDeleted() && scan.Unreadable.mayReplaceLocalRow(kv.GetRowSpace(table.ID).GetKey([]byte(key)), row.position) {
 			uncertainRowCount++
 		}
 		// A table can be the compaction of old rows, and only its marker orders an ingested deletion after them.

@@ -76,7 +76,7 @@ func (u UnreadableWrites) MayIncludeRows() bool {
 	})
 }
 
-// mayReplaceLocalRow reports whether an unreadable write can have followed the one with sequenceNumber to the row at the Pebble key.
-func (u UnreadableWrites) mayReplaceLocalRow(key []byte, sequenceNumber uint64) bool {
-	return sequenceNumber < u.localLossEnd || u.keys.Overlaps(key, key)
+// mayReplaceLocalRow reports whether an unreadable write can have followed the one at position to the row at the Pebble key.
+func (u UnreadableWrites) mayReplaceLocalRow(key []byte, position damage.EntryPosition) bool {
+	return position.SequenceNumber < u.localLossEnd || u.keys.MayReplace(key, position)
 }

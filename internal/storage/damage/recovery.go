@@ -183,15 +183,14 @@ func (p *recoveryPlan) checkManifest() error {
 // findFirstUnflushedLog returns the number of the first log file that Pebble will replay.
 func (p *recoveryPlan) findFirstUnflushedLog() (number uint64) {
 	// These are the first fields of a version edit, and both are optional.
-	const comparerTag, logNumberTag = 1, 2
 	for _, edit := range p.manifest.listRecords() {
 		reader := wire.NewReader(edit)
 		tag := reader.ReadUvarint()
-		if tag == comparerTag {
+		if tag == editComparerTag {
 			reader.ReadBytes()
 			tag = reader.ReadUvarint()
 		}
-		if tag == logNumberTag {
+		if tag == editLogNumberTag {
 			number = reader.ReadUvarint()
 		}
 	}

@@ -3,8 +3,6 @@ package damage
 import (
 	"context"
 	"slices"
-	"strconv"
-	"strings"
 
 	"github.com/cockroachdb/pebble/v2/batchrepr"
 
@@ -108,7 +106,6 @@ func (d Directory) FindFilesBefore(rollback Finding) (Directory, error) {
 // MayHaveDiscarded reports whether fileName is the log that f rolled back, or a later log or table.
 func (f Finding) MayHaveDiscarded(fileName string) bool {
 	damaged, isNamed := parseFileID(f.File)
-	digits, _, _ := strings.Cut(fileName, ".")
-	number, err := strconv.ParseUint(digits, 10, 63)
-	return isNamed && err == nil && number >= damaged.getNumber()
+	number := parseFileNumber(fileName)
+	return isNamed && number > 0 && number >= damaged.getNumber()
 }

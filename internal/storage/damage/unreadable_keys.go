@@ -4,23 +4,75 @@ import (
 	"bytes"
 	"context"
 	"slices"
+	"strconv"
+	"strings"
 )
 
 // KeyInterval has the keys above After, through Last. A nil Last is unbounded.
-type KeyInterval struct{ After, Last []byte }
+type KeyInterval struct {
+	After, Last []byte
+	// fileNumber and sequences describe the damaged table. sequences is nil if no manifest has it.
+	fileNumber uint64
+	sequences  *sequenceRange
+}
+
+func (i KeyInterval) overlaps(first, last []byte) bool {
+	return bytes.Compare(i.After, last) < 0 && (i.Last == nil || bytes.Compare(first, i.Last) <= 0)
+}
+
+// EntryPosition has the highest sequence number among readable entries of one key, and the highest file number among those that have one.
+type EntryPosition struct{ SequenceNumber, fileNumber uint64 }
+
+// Add includes an entry of Directory.ScanEntries.
+func (p *EntryPosition) Add(entry Entry) {
+	if entry.SequenceNumber > 0 {
+		p.SequenceNumber, p.fileNumber = max(p.SequenceNumber, entry.SequenceNumber), max(p.fileNumber, parseFileNumber(entry.FileName))
+	}
+}
+
+// parseFileNumber returns the number of a table or log file, or zero for another name.
+func parseFileNumber(name string) uint64 {
+	digits, _, _ := strings.Cut(name, ".")
+	number, _ := strconv.ParseUint(digits, 10, 63)
+	return number
+}
+
+// precedes reports whether each entry of the damaged table is older than position. A compaction can reset sequence numbers to zero, and an
+// obsolete file can outlive it. Such a table therefore precedes only the entries of later files.
+func (i KeyInterval) precedes(position EntryPosition) bool {
+	return i.sequences != nil && i.sequences.largest < position.SequenceNumber && (i.sequences.smallest > 0 || i.fileNumber < position.fileNumber)
+}
 
 // UnreadableKeys encloses the keys of the entries that ScanEntries cannot read in tables.
 type UnreadableKeys []KeyInterval
 
 // Overlaps reports whether a key from first through last can have an unreadable entry.
 func (u UnreadableKeys) Overlaps(first, last []byte) bool {
-	return slices.ContainsFunc(u, func(interval KeyInterval) bool {
-		return bytes.Compare(interval.After, last) < 0 && (interval.Last == nil || bytes.Compare(first, interval.Last) <= 0)
-	})
+	return slices.ContainsFunc(u, func(interval KeyInterval) bool { return interval.overlaps(first, last) })
+}
+
+// MayReplace reports whether key can have an unreadable entry that is newer than position.
+func (u UnreadableKeys) MayReplace(key []byte, position EntryPosition) bool {
+	return slices.ContainsFunc(u, func(interval KeyInterval) bool { return interval.overlaps(key, key) && !interval.precedes(position) })
 }
 
 // FindUnreadableKeys needs no manifest. Only findings tell it of a missing table.
 func (d Directory) FindUnreadableKeys(ctx context.Context, findings []Finding) (unreadable UnreadableKeys, _ error) {
+	ranges, err := d.readSequenceRanges()
+	if err != nil {
+		return nil, err
+	} else if slices.ContainsFunc(findings, func(finding Finding) bool { return finding.Effect == EffectRolledBack }) {
+		clear(ranges) // a rollback assigns sequence numbers again
+	}
+	addIntervals := func(name string, intervals ...KeyInterval) {
+		for _, interval := range intervals {
+			interval.fileNumber = parseFileNumber(name)
+			if sequences, isKnown := ranges[interval.fileNumber]; isKnown {
+				interval.sequences = &sequences
+			}
+			unreadable = append(unreadable, interval)
+		}
+	}
 	isPresent := map[string]bool{}
 	for _, directory := range []Directory{d, d.getPreserved()} {
 		names, err := directory.listFiles()
@@ -34,13 +86,14 @@ func (d Directory) FindUnreadableKeys(ctx context.Context, findings []Finding) (
 			} else if err := ctx.Err(); err != nil {
 				return nil, err
 			}
-			isPresent[name], unreadable = true, append(unreadable, tableFile(content).listUnreadableKeys()...)
+			isPresent[name] = true
+			addIntervals(name, tableFile(content).listUnreadableKeys()...)
 		}
 	}
-	if slices.ContainsFunc(findings, func(finding Finding) bool {
-		return IsTable(finding.File) && !isPresent[finding.File] && finding.Effect != EffectUnverified
-	}) {
-		return UnreadableKeys{{}}, nil
+	for _, finding := range findings {
+		if IsTable(finding.File) && !isPresent[finding.File] && finding.Effect != EffectUnverified {
+			addIntervals(finding.File, KeyInterval{})
+		}
 	}
 	return unreadable, nil
 }
@@ -61,7 +114,7 @@ func (t tableFile) listUnreadableKeys() (unreadable UnreadableKeys) {
 			followsDamage = true
 			continue
 		} else if followsDamage {
-			unreadable = append(unreadable, KeyInterval{lastKey, entries[0].Key})
+			unreadable = append(unreadable, KeyInterval{After: lastKey, Last: entries[0].Key})
 		}
 		lastKey, followsDamage = entries[len(entries)-1].Key, false
 	}

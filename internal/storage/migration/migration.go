@@ -74,13 +74,24 @@ func (f Format) WriteTo(batch *pebble.Batch) error {
 	return batch.Set(kv.FormatKey, binary.AppendUvarint(encoded, f.completedStepCount), nil)
 }
 
+// startLocalWriteCount makes the upgrade the first numbered write to node-local tables, because a repair takes the count zero for unknown.
+// The unnumbered writes are in tables by now: Pebble flushes the log that it replays.
+func startLocalWriteCount(batch *pebble.Batch) error {
+	return batch.Set(kv.LocalWriteCountKey, kv.EncodeNumbers(1), nil)
+}
+
 // RunSteps runs the steps that format, which is the target's, lacks, and updates it.
 func (t *Target) RunSteps(format *Format) error {
 	// The version changes first, so that an older build refuses a store whose migration was interrupted.
 	if format.Version < kv.FormatVersion {
-		wasFormat1 := format.Version == 1
+		wasFormat1, lacksLocalWriteCount := format.Version == 1, format.Version < 5
 		format.Version = kv.FormatVersion
 		if err := t.CommitDurably(format.WriteTo, func(batch *pebble.Batch) error {
+			if lacksLocalWriteCount {
+				if err := startLocalWriteCount(batch); err != nil {
+					return err
+				}
+			}
 			if !wasFormat1 {
 				return nil
 			}

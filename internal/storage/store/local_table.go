@@ -25,7 +25,7 @@ func (v *View) isLocalTable(id commit.TableID) bool {
 	return table != nil && table.IsLocal
 }
 
-// loadLocalWriteCount returns zero for a store of an earlier format. A repair finds a destroyed write by its missing number.
+// loadLocalWriteCount returns zero before the first numbered write. A repair finds a destroyed write by its missing number.
 func loadLocalWriteCount(reader pebble.Reader) (uint64, error) {
 	encoded, err := kv.GetValue(reader, kv.LocalWriteCountKey)
 	if encoded == nil {
