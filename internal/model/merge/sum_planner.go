@@ -124,6 +124,7 @@ func (l termList) computeGroup() uint64 {
 }
 
 // invertChange cancels the updates that the commit of changed has added or put back, or puts back those that it has cancelled.
+// If the added updates are cancelled already, it repeats that state; see isRedundantRevert.
 func (p *Planner) invertChange(column *schema.Column, changed *term, group uint64, priority commit.Priority) {
 	inverse := *changed
 	if changed.kind == termUpdate {
@@ -133,15 +134,19 @@ func (p *Planner) invertChange(column *schema.Column, changed *term, group uint6
 		}
 	}
 	inverse.termChange = termChange{changed.updateCount, changed.difference.Negate(), changed.result.Subtract(changed.difference)}
+	isRedundant := false
 	if held := decodeTerms(p.listKnownTerms(column)).findState(&inverse); held != nil && held.revision >= inverse.revision {
-		if held.revision%2 != inverse.revision%2 {
-			return // another revert has done so
+		isRedundant = held.revision%2 != inverse.revision%2 // another revert has done so
+		if isRedundant && (changed.kind != termUpdate || held.version.isDrafted() || !p.row.IsShown()) {
+			return
 		}
-		if inverse.revision = held.revision; held.version.isDrafted() && held.version.Origin.IsZero() && held.updateCount > 0 {
-			inverse.updateCount = 0 // the two steps cancel out
+		if inverse.revision = held.revision; isRedundant || held.version.isDrafted() && held.version.Origin.IsZero() && held.updateCount > 0 {
+			inverse.updateCount = 0 // a drafted state and this step cancel out
 		}
 	}
-	inverse.revision++
+	if !isRedundant {
+		inverse.revision++
+	}
 	version := Version{Column: column.ID.GetTermRegister(), Value: inverse.encode()}
 	if changed.kind == termUpdate || changed.isDatedRevert() {
 		version.Marks = version.getMarks().withClock(changed.version.getWriteClock())
@@ -149,8 +154,17 @@ func (p *Planner) invertChange(column *schema.Column, changed *term, group uint6
 	if p.before.HasTags() {
 		version = version.WithTags(p.before.ListTagsOf(changed.version))
 	}
-	p.supersedeTerms(column, termList{&inverse})
+	p.supersede(func(held *Version) bool {
+		return !isRedundant && held.Column == version.Column && termList{&inverse}.includesVersion(held) && !held.isRedundantRevert()
+	})
 	p.rewrite(version, priority)
+}
+
+// isRedundantRevert reports whether a stored revert or merge wrote v, a term, to cancel updates that another commit had cancelled already.
+// Undoing that other commit does not supersede v, so listContradictions finds both.
+func (v *Version) isRedundantRevert() bool {
+	var t term
+	return !v.isDrafted() && (v.isFirstWrite() || v.Kind == commit.KindMerge) && t.decode(v) && t.kind == termRevert && t.revision%2 == 1 && t.updateCount == 0
 }
 
 // recordResults gives the cell's total to the drafted terms for which isChanged is true. A stray is no part of that total.
@@ -184,9 +198,27 @@ func (p *Planner) mergeTerms(change *branchRow, last *Row) {
 		p.supersedeTerms(column, slices.DeleteFunc(superseded, func(t *term) bool {
 			return !kept.mayHaveFolded(t) && (t.kind != termAcceptance || len(change.deletions) > 0)
 		}))
-		p.copyTerms(column, added)
+		p.copyTerms(column, added.selectTerms(func(t *term) bool { return !change.isNewRevert(t) }))
+		for _, t := range added.selectTerms(change.isNewRevert) {
+			p.mergeRevert(column, t)
+		}
 		p.recordResults(column, func(*Version) bool { return true })
 	}
+}
+
+// isNewRevert reports whether t is a state of a revert that the branch has written first, and that no merge has delivered.
+func (c *BranchChange) isNewRevert(t *term) bool {
+	origin := t.version.GetOrigin()
+	return t.kind == termRevert && c.State.IsPrivate(origin) && c.State.IsUnmerged(origin) && !c.State.Delivered.Covers(origin)
+}
+
+// mergeRevert writes t as a sync would: it supersedes only the states that the branch has superseded. The others are concurrent with t,
+// whatever their revisions, and listContradictions needs both sides.
+func (p *Planner) mergeRevert(column *schema.Column, t *term) {
+	p.supersede(func(version *Version) bool {
+		return version.Column == column.ID.GetTermRegister() && termList{t}.includesVersion(version) && p.getRelation(version) == relationExpected
+	})
+	p.rewrite(*t.version, commit.Derived)
 }
 
 // setChangeSince sets the termChange of t, one of the terms in kept, to what it adds to known. That includes the terms before it which kept has folded.
@@ -197,7 +229,7 @@ func (t *term) setChangeSince(known, kept termList) {
 	case t.kind == termAcceptance:
 		return
 	case t.kind == termRevert:
-		if t.updateCount = t.end - t.start; t.revision%2 == cmp.Or(held, new(term)).revision%2 {
+		if t.updateCount = t.end - t.start; t.revision%2 == cmp.Or(held, new(term)).revision%2 || known.includesTerm(t) {
 			t.updateCount = 0
 		}
 		return

@@ -219,10 +219,27 @@ func (s *scenario) revertCommits(n *node) error {
 	for _, name := range s.getArguments("commit") {
 		ids = append(ids, s.commitIDs[name])
 	}
+	if s.command.HasArg("branch") {
+		return s.revertOnBranch(n, ids)
+	}
 	result, err := history.Revert(context.Background(), n.Store, ids, history.CommitOptions{DryRun: s.command.HasArg("dry-run")})
 	for _, dependent := range result.DependentRows {
 		fmt.Fprintf(&s.output, "to review: %s %s refers to %s %s\n", dependent.Table, dependent.Key, dependent.Parent.Table, dependent.Parent.Key)
 	}
+	return err
+}
+
+// revertOnBranch reverts the commits with ids, or the branch's last commit if ids is empty.
+func (s *scenario) revertOnBranch(n *node, ids []string) error {
+	handle, err := n.getBranches().Acquire(branchName)
+	require.NoError(s.t, err)
+	defer handle.Release()
+	if len(ids) == 0 {
+		view := handle.GetStore().AcquireView()
+		ids = []string{view.GetHeads()[0].String()}
+		view.Release()
+	}
+	_, err = history.Revert(context.Background(), handle.GetStore(), ids, history.CommitOptions{})
 	return err
 }
 
