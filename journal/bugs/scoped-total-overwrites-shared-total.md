@@ -25,6 +25,15 @@ also through views, and needs the whole key.
 **Third fix.** `LAST_INSERT_ID(COUNT(*))` and `FOUND_ROWS()` passed a total on like a variable, and are now traced like one. A `LIMIT` in the ascending order of a bounded index range looked like one without `ORDER BY`, because the
 index had replaced the sort. The binder now marks each table below an `ORDER BY`, before any rule can remove that. Counting the tables of a subquery in the select list too refused an unordered `LIMIT`, and was undone.
 
+**Fourth fix.** The laptops tester, a model, stored a partial count with a cursor loop, with `ROW_COUNT()` after a copy to a local table, and with `FOUND_ROWS()` after a query for an outside owner or key. A cursor's scan was not traced,
+and `FOUND_ROWS()` exempted each owner range and unique key without looking it up. All three now use the aggregates' test of a key range. `SHOW`, `SET` and a routine's expressions no longer clear the mark of `FOUND_ROWS()`.
+A fetched row is one that a full node has too, so a partial cursor counts as a total only from its end, or from a variable computed while it is open. Counting it from `OPEN`, or in the triggers that the loop fires, was rejected:
+that refuses a loop that lowers a shared stock or whose rows are audited. `ROW_COUNT()` after a write to a replicated table stays usable, since that many rows change on all nodes.
+It costs a scoped node's query one more lookup for each owner or unique key. A routine's own write to a shared table after such a loop is refused even if it uses no variable, as after `SELECT COUNT(*) INTO`.
+
+**Open.** A cursor's count can be written to a scoped row, and a trigger or a writing function can pass it on to a shared table. Telling that from a loop's other writes needs a trace of each local variable, including control flow.
+`COUNT(*)` over a temporary copy of the scope's rows is not refused either: marking each such copy would refuse the audit row of a write from a work list. `test/knownbugs/testdata/open/scoped_totals` shows both.
+
 An `UPDATE` that changes no row because of a total is not refused; it commits nothing.
 
 **Test.** `TestWriteThatDependsOnOutsideRowsIsRefused`, `TestWriteThatDependsOnlyOnTheScopeGivesFullNodesResult`.

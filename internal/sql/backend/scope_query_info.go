@@ -10,15 +10,25 @@ import (
 	"meshdb/internal/model/schema"
 )
 
-// This file follows a scoped node's totals through LAST_INSERT_ID and FOUND_ROWS, as scope_reads.go does through variables.
+// This file follows a scoped node's totals through LAST_INSERT_ID, FOUND_ROWS and ROW_COUNT, as scope_reads.go does through variables.
 
 // queryInfoReads is part of sessionScopeReads.
 type queryInfoReads struct {
 	// inInsertID applies while LAST_INSERT_ID() returns insertID. The end of a trigger or function can bring that value back.
 	inInsertID unknownResults
 	insertID   int64
+	// isSelect is true if the last statement outside triggers and functions is a SELECT.
+	isSelect bool
+	rowCountReads
+}
+
+// rowCountReads describes the values of FOUND_ROWS() and ROW_COUNT().
+type rowCountReads struct {
 	// inLastQuery is a table of which the last or running query can have found only a part, and inPreviousQuery one for the query before that.
 	inLastQuery, inPreviousQuery *schema.Table
+	// inLastCopy and inPreviousCopy are the same for ROW_COUNT() after an insert into a temporary or node-local table.
+	// After a write to a replicated table, ROW_COUNT() is the number of rows that change on all nodes.
+	inLastCopy, inPreviousCopy *schema.Table
 }
 
 // InsertIDAssignment is implemented by the argument of LAST_INSERT_ID.
@@ -43,8 +53,8 @@ func assignsInsertID(ctx *sql.Context, root sql.Node) (isAssigned bool) {
 
 // RecordInsertIDWrite must accompany each LAST_INSERT_ID(id).
 func (t *Transaction) RecordInsertIDWrite(id int64) {
-	if reads := &t.scopeReads; reads.inStatement.forSharedTables != nil || reads.insertID == id {
-		reads.inInsertID, reads.insertID = reads.inStatement, id
+	if reads, unknown := &t.scopeReads, t.getUnknownInputs(); unknown.forSharedTables != nil || reads.insertID == id {
+		reads.inInsertID, reads.insertID = unknown, id
 	}
 }
 
@@ -64,17 +74,65 @@ func (t *Transaction) RecordFoundRowsRead() {
 	t.scopeReads.inStatement.add(unknownResults{forSharedTables: counted})
 }
 
-// recordCountedScan follows the opening of a scan. FOUND_ROWS() counts only the scope's rows unless the scan is for named owners or unique keys.
-func (s *Scan) recordCountedScan() error {
-	t := s.transaction
-	if !t.provider.isScoped || !t.Statement.IsQuery || s.source == nil || t.scopeReads.inLastQuery != nil {
+// RecordRowCountRead must accompany each ROW_COUNT().
+func (t *Transaction) RecordRowCountRead() {
+	counted := t.scopeReads.inPreviousCopy
+	if t.Statement.scopeReads.root == nil { // the statement is being planned
+		counted = t.scopeReads.inLastCopy
+	}
+	t.scopeReads.inStatement.add(unknownResults{forSharedTables: counted})
+}
+
+// startRowCounts precedes the execution of a statement's root. Only a SELECT replaces the value of FOUND_ROWS().
+func (t *Transaction) startRowCounts() {
+	reads := &t.scopeReads
+	reads.inPreviousCopy, reads.inLastCopy = reads.inLastCopy, nil
+	if !t.Statement.IsQuery {
+		return
+	}
+	reads.inPreviousQuery = reads.inLastQuery
+	if _, isSet := t.Statement.scopeReads.root.(*plan.Set); !isSet && (reads.isSelect || t.Statement.IsNested) {
+		reads.inLastQuery = nil
+	}
+}
+
+// SaveRowCountReads precedes a routine's expression. The caller runs restore if it restores FOUND_ROWS() and ROW_COUNT().
+func SaveRowCountReads(ctx *sql.Context) (restore func()) {
+	reads := &getTransaction(ctx).scopeReads
+	saved := reads.rowCountReads
+	return func() { reads.rowCountReads = saved }
+}
+
+// PublishPartialCount applies the running statement's scans to FOUND_ROWS() or ROW_COUNT(). It must follow each nested statement, which resets that.
+func (t *Transaction) PublishPartialCount() {
+	if counted := t.Statement.scopeReads.partiallyCounted; counted != nil && t.Statement.IsQuery {
+		t.scopeReads.inLastQuery = counted
+	} else if counted != nil {
+		t.scopeReads.inLastCopy = counted
+	}
+}
+
+// recordCountedScan follows the opening of a scan. A row count omits outside rows unless the scan is for owners or unique keys that the node has.
+func (s *Scan) recordCountedScan(ctx *sql.Context) error {
+	t, reads := s.transaction, &s.transaction.Statement.scopeReads
+	if !t.provider.isScoped || !t.Statement.IsQuery && !reads.fillsPrivateTable || s.source == nil || reads.partiallyCounted != nil {
 		return nil
 	}
-	_, rule, err := t.provider.findScopeRule(s.source.GetView(), s.table.definition)
-	if rule != nil && rule.Positions != nil && slices.ContainsFunc(s.remaining, func(keys keyRange) bool {
-		return (!keys.isPoint || !s.index.Unique) && (rule.Parent == nil || findOwnerInRange(rule, s.index, keys) == nil)
-	}) {
-		t.scopeReads.inLastQuery = s.table.definition
+	held, rule, err := t.provider.findScopeRule(s.source.GetView(), s.table.definition)
+	if rule == nil || rule.Positions == nil {
+		return err
 	}
-	return err
+	for _, keys := range s.remaining {
+		coverage, err := s.findCoverage(held, rule, keys)
+		if err != nil {
+			return err
+		}
+		isComplete := coverage == coverageComplete || coverage == coverageAnyOwner && s.isInCursorForHeldOwner(ctx)
+		if !isComplete || s.source.GetView().HasTailOfFormerScope() {
+			reads.partiallyCounted = s.table.definition
+			t.PublishPartialCount()
+			break
+		}
+	}
+	return nil
 }

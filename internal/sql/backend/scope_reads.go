@@ -46,7 +46,11 @@ type statementScopeReads struct {
 	root sql.Node
 	// assignsInsertID is true if root has a call of LAST_INSERT_ID with an argument.
 	assignsInsertID bool
-	tests           map[commit.TableID]absenceTest
+	// fillsPrivateTable is true for an insert into a temporary or node-local table.
+	fillsPrivateTable bool
+	// partiallyCounted is a table whose outside rows can be missing from the statement's row count.
+	partiallyCounted *schema.Table
+	tests            map[commit.TableID]absenceTest
 	// incompleteTables lists those of tests that had a scan which a full node can answer with more rows.
 	incompleteTables []commit.TableID
 	// unknown applies to the statement's own writes, and lasting to what it stores in variables.
@@ -67,6 +71,7 @@ type sessionScopeReads struct {
 	// inPrivateTables is unknownResults.forSharedTables for all temporary and node-local tables.
 	inPrivateTables *schema.Table
 	queryInfoReads
+	cursorReads
 }
 
 // SaveRoutineReads precedes a routine's statement. The caller runs discardLater if that has only returned its result to the client.
@@ -78,8 +83,9 @@ func SaveRoutineReads(ctx *sql.Context) (discardLater func()) {
 
 // StartScopeReads precedes each statement.
 func (t *Transaction) StartScopeReads(tree sqlparser.Statement) {
+	_, t.scopeReads.isSelect = tree.(sqlparser.SelectStatement)
 	if t.scopeReads.replacedNames = nil; t.ProcedureDepth == 0 {
-		t.scopeReads.inStatement = unknownResults{}
+		t.scopeReads.inStatement, t.scopeReads.cursorReads = unknownResults{}, cursorReads{}
 		_, t.scopeReads.isCall = tree.(*sqlparser.Call)
 	}
 }
@@ -110,14 +116,14 @@ func (t *Transaction) RecordVariableRead(name string) {
 
 // RecordVariableWrite must accompany each assignment of a user variable.
 func (t *Transaction) RecordVariableWrite(name string) {
-	reads := &t.scopeReads
-	if reads.inStatement.forSharedTables == nil {
+	reads, unknown := &t.scopeReads, t.getUnknownInputs()
+	if unknown.forSharedTables == nil {
 		delete(reads.inVariables, strings.ToLower(name))
 		return
 	} else if reads.inVariables == nil {
 		reads.inVariables = map[string]unknownResults{}
 	}
-	reads.inVariables[strings.ToLower(name)] = reads.inStatement
+	reads.inVariables[strings.ToLower(name)] = unknown
 }
 
 // canAssignResult reports whether a variable can receive a result of the running statement.
@@ -137,9 +143,8 @@ func TraceScopeReads(ctx *sql.Context, node sql.Node) error {
 	}
 	tracer, reads := assignmentTracer{ctx: ctx}, &t.Statement.scopeReads
 	if reads.root == nil {
-		if reads.root, reads.assignsInsertID = node, assignsInsertID(ctx, node); t.Statement.IsQuery {
-			t.scopeReads.inPreviousQuery, t.scopeReads.inLastQuery = t.scopeReads.inLastQuery, nil
-		}
+		reads.root, reads.assignsInsertID = node, assignsInsertID(ctx, node)
+		t.startRowCounts()
 	}
 	if t.Statement.IsQuery && !t.canAssignResult() {
 		return nil
@@ -162,6 +167,7 @@ func TraceScopeReads(ctx *sql.Context, node sql.Node) error {
 	}
 	switch node := node.(type) {
 	case *plan.InsertInto:
+		reads.fillsPrivateTable = tracer.hasPrivateTable(node.Destination)
 		addLimitTest(node.Source)
 	case *plan.SubqueryAlias:
 		addLimitTest(node.Child)
@@ -255,22 +261,41 @@ func (s *Scan) recordScopeRead() error {
 		return nil
 	}
 	for _, keys := range s.remaining {
-		isComplete, rangeTest := false, test
-		if owner := findOwnerInRange(rule, s.index, keys); owner != nil {
-			isComplete, err = s.holdsOwner(held, rule, owner)
-			rangeTest.ignoresOwner = true
-		} else if keys.isPoint && s.index.Unique && s.index.PrefixLengths == nil {
-			// A later insert of a key that was not found opens a conflict with the outside row.
-			isComplete, err = s.hasEntry(keys)
-			rangeTest.ignoresOwner = false
-		}
+		coverage, err := s.findCoverage(held, rule, keys)
 		if err != nil {
 			return err
-		} else if !isComplete {
-			s.transaction.addIncompleteScan(table, rangeTest)
+		} else if coverage != coverageComplete {
+			// A later insert of a key that was not found opens a conflict with the outside row.
+			ignoresOwner := coverage == coverageAbsentOwner || coverage == coverageAnyOwner && test.ignoresOwner
+			s.transaction.addIncompleteScan(table, absenceTest{test.totalsOwners, ignoresOwner})
 		}
 	}
 	return nil
+}
+
+// rangeCoverage tells why a full node can have more entries in a key range.
+type rangeCoverage int
+
+const (
+	coverageComplete rangeCoverage = iota
+	coverageAbsentOwner
+	coverageAbsentKey
+	coverageAnyOwner
+)
+
+func (s *Scan) findCoverage(held *heldScope, rule *scope.Rule, keys keyRange) (coverage rangeCoverage, err error) {
+	coverage, isComplete := coverageAnyOwner, false
+	if owner := findOwnerInRange(rule, s.index, keys); owner != nil {
+		coverage = coverageAbsentOwner
+		isComplete, err = s.holdsOwner(held, rule, owner)
+	} else if keys.isPoint && s.index.Unique && s.index.PrefixLengths == nil {
+		coverage = coverageAbsentKey
+		isComplete, err = s.hasEntry(keys)
+	}
+	if isComplete {
+		return coverageComplete, err
+	}
+	return coverage, err
 }
 
 // findOwnerInRange returns the value of the owner key, or scope column, that all entries of index in keys have, or nil.
@@ -336,11 +361,11 @@ func (w rowWriter) checkScopeReads(table *schema.Table, before []value.Value) er
 	}
 	reads, session := &t.Statement.scopeReads, &t.scopeReads
 	if table.IsLocal || isTemporary(w.source.branchName) {
-		session.inPrivateTables = cmp.Or(session.inPrivateTables, reads.lasting.forSharedTables, session.inStatement.forSharedTables)
+		session.inPrivateTables = cmp.Or(session.inPrivateTables, reads.lasting.forSharedTables, t.getUnknownInputs().forSharedTables)
 		return nil
 	}
 	unknown := reads.unknown
-	unknown.add(session.inStatement)
+	unknown.add(t.getUnknownInputs())
 	if unknown.forSharedTables == nil {
 		return nil
 	}

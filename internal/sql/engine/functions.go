@@ -35,6 +35,8 @@ func (extendedProvider) Function(ctx *sql.Context, databaseName, name string) (s
 		return sql.NewFunction0(name, func(ctx *sql.Context) sql.Expression {
 			return &foundRows{function.NewFoundRows(ctx).(*function.FoundRows)}
 		}), true
+	case "row_count":
+		return sql.NewFunction0(name, func(*sql.Context) sql.Expression { return &affectedRowCount{new(function.RowCount)} }), true
 	case "rand":
 		return sql.FunctionN{Name: name, Fn: typing.NewRandom}, true
 	case "load_file":
@@ -86,11 +88,21 @@ func newLastInsertID(ctx *sql.Context, arguments ...sql.Expression) (sql.Express
 	return function.NewLastInsertId(ctx, arguments...)
 }
 
-// lastInsertID and foundRows tell the transaction of a scoped node that the statement uses an earlier one's result.
+// lastInsertID, foundRows and affectedRowCount tell the transaction of a scoped node that the statement uses an earlier one's result.
 type (
-	lastInsertID struct{ *function.LastInsertId }
-	foundRows    struct{ *function.FoundRows }
+	lastInsertID     struct{ *function.LastInsertId }
+	foundRows        struct{ *function.FoundRows }
+	affectedRowCount struct{ *function.RowCount }
 )
+
+func (a *affectedRowCount) WithChildren(*sql.Context, ...sql.Expression) (sql.Expression, error) {
+	return a, nil
+}
+
+func (a *affectedRowCount) Eval(ctx *sql.Context, row sql.Row) (any, error) {
+	getSession(ctx).transaction.RecordRowCountRead()
+	return a.RowCount.Eval(ctx, row)
+}
 
 func (l *lastInsertID) WithChildren(*sql.Context, ...sql.Expression) (sql.Expression, error) {
 	return l, nil

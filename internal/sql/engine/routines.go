@@ -174,6 +174,7 @@ func (r routineRunner) runInTrigger(ctx *sql.Context, tree sqlparser.Statement) 
 		return result, backend.NewUnsupportedError(strings.ToUpper(keyword)+" inside a trigger or function", "run it as a statement of its own")
 	}
 	s.transaction.Statement = nested
+	defer s.transaction.PublishPartialCount()
 	defer s.transaction.ResumeStatement(enclosing)
 	statement := parsedStatement{tree: tree, isAuthorized: r.plans != nil}
 	// Each statement reports its own strict warning, so that a handler or IGNORE covers it.

@@ -4,6 +4,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"meshdb/internal/sql/backend"
 	"meshdb/internal/sql/operator"
 )
 
@@ -13,11 +14,14 @@ type cursor struct {
 	query     sqlparser.Statement
 	remaining *Result
 	charge    operator.CacheCharge // of the result
+	// partial is nil unless the cursor is open, and its result can lack rows outside the node's scope.
+	partial *backend.PartialCursor
 }
 
 func (s scope) declareCursor(declared *sqlparser.DeclareCursor) *cursor {
 	created := &cursor{name: declared.Name, query: s.bindStatement(declared.SelectStmt)}
 	s.recordError(s.cursors.addName(declared.Name, created, sql.ErrDeclareCursorDuplicate))
+	s.declaredCursors = append(s.declaredCursors, created)
 	return created
 }
 
@@ -35,7 +39,7 @@ func releaseCursorsAfter(block step, cursors []*cursor) step {
 }
 
 func (c *cursor) releaseRows(ctx *sql.Context) {
-	c.remaining = nil
+	c.remaining, c.partial = nil, nil
 	c.charge.Clear(ctx)
 }
 
@@ -51,7 +55,9 @@ func (c *cursor) openRows(running *execution) error {
 	if c.remaining != nil {
 		return sql.ErrCursorAlreadyOpen.New(c.name)
 	}
-	result, err := running.runner.RunStatement(running.ctx, c.query, false)
+	var result Result
+	var err error
+	c.partial = backend.TraceCursorQuery(running.ctx, func() { result, err = running.runner.RunStatement(running.ctx, c.query, false) })
 	for index := 0; err == nil && index < len(result.Rows); index++ {
 		err = c.charge.AddBytes(running.ctx, operator.EstimateRowBytes(result.Rows[index]))
 	}
@@ -69,6 +75,18 @@ func (c *cursor) closeRows(running *execution) error {
 	return nil
 }
 
+// traceAssignment returns a step that reports assignment to each open partial cursor, and then runs it.
+func (p *Program) traceAssignment(assignment step) step {
+	return func(running *execution) error {
+		for _, declared := range p.declaredCursors {
+			if declared.partial != nil {
+				declared.partial.RecordTotal(running.ctx)
+			}
+		}
+		return assignment(running)
+	}
+}
+
 func (s scope) compileFetch(fetch *sqlparser.FetchCursor) step {
 	source := s.findCursor(fetch.Name)
 	var targets []target
@@ -82,6 +100,9 @@ func (s scope) compileFetch(fetch *sqlparser.FetchCursor) step {
 		case len(remaining.Columns) != len(targets):
 			return sql.ErrFetchIncorrectCount.New()
 		case len(remaining.Rows) == 0:
+			if source.partial != nil {
+				source.partial.RecordTotal(running.ctx)
+			}
 			return errNoRowFetched
 		default:
 			row := remaining.Rows[0]

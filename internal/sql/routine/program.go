@@ -54,6 +54,8 @@ type Program struct {
 	body       step
 	parameters []*variable
 	fields     []*field
+	// declaredCursors has the cursors of all blocks.
+	declaredCursors []*cursor
 	// rowName, unless it is empty, takes the place of NEW in a program without OLD.
 	rowName string
 	// result is nil unless the program has a value.

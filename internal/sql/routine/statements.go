@@ -45,7 +45,7 @@ func (s scope) compileSimpleStatement(tree sqlparser.Statement) step {
 		}
 	case sqlparser.SelectStatement:
 		if targets := s.cutTargets(tree); targets != nil {
-			return newAssignment(s.bindStatement(tree), targets...)
+			return s.traceAssignment(newAssignment(s.bindStatement(tree), targets...))
 		} else if s.Definition.TriggerSpec != nil || s.result != nil {
 			s.recordError(errResultSetInTrigger)
 		}
@@ -113,9 +113,12 @@ func (s scope) cutTargets(query sqlparser.SelectStatement) (targets []target) {
 func (e *execution) evaluateQuery(query sqlparser.Statement) (Result, error) {
 	counts := e.ctx.GetLastQueryInfo()
 	rowCount, foundCount := counts.RowCount.Load(), counts.FoundRows.Load()
+	restoreReads := backend.SaveRowCountReads(e.ctx)
 	result, err := e.runner.RunStatement(e.ctx, query, false)
 	if selection, isSelect := query.(*sqlparser.Select); !isSelect || len(selection.From) > 0 {
 		rowCount, foundCount = int64(len(result.Rows)), counts.FoundRows.Load()
+	} else {
+		restoreReads()
 	}
 	counts.RowCount.Store(rowCount)
 	counts.FoundRows.Store(foundCount)

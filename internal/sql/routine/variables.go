@@ -106,6 +106,10 @@ func (s scope) findTarget(name string) target {
 func (s scope) compileSet(set *sqlparser.Set) step {
 	var steps []step
 	for _, assignment := range set.Exprs {
+		_, isLiteral := assignment.Expr.(*sqlparser.SQLVal)
+		if _, isBoolean := assignment.Expr.(sqlparser.BoolVal); isBoolean {
+			isLiteral = true
+		}
 		if assigned := s.findField(assignment.Name); assigned != nil {
 			s.recordAssignment(assigned, assignment.Expr)
 		}
@@ -113,6 +117,9 @@ func (s scope) compileSet(set *sqlparser.Set) step {
 			steps = append(steps, newAssignment(s.bindExpression(assignment.Expr), assigned))
 		} else {
 			steps = append(steps, s.compileSQL(&sqlparser.Set{Exprs: sqlparser.SetVarExprs{assignment}}))
+		}
+		if !isLiteral {
+			steps[len(steps)-1] = s.traceAssignment(steps[len(steps)-1])
 		}
 	}
 	return joinSteps(steps)

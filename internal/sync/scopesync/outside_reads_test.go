@@ -32,10 +32,22 @@ CREATE PROCEDURE store_total() BEGIN DECLARE n INT; SELECT COUNT(*) INTO n FROM 
 }
 
 const (
-	afterVisit  = "CREATE TRIGGER on_visit AFTER INSERT ON visits FOR EACH ROW "
-	countVisits = "SET @n = (SELECT COUNT(*) FROM visits);\n"
-	insertVisit = "INSERT INTO visits VALUES (11, 1, 1, 'new')"
+	afterVisit     = "CREATE TRIGGER on_visit AFTER INSERT ON visits FOR EACH ROW "
+	countVisits    = "SET @n = (SELECT COUNT(*) FROM visits);\n"
+	addOne         = "SET n = n + 1"
+	storeCount     = "UPDATE drugs SET total = n + 1"
+	callLoop       = "CALL loop_rows()"
+	storeFoundRows = ";\nSET @n = FOUND_ROWS();\nUPDATE drugs SET total = @n + 1"
+	copyVisits     = "CREATE TEMPORARY TABLE copied (id INT);\nINSERT INTO copied SELECT id FROM visits"
+	insertVisit    = "INSERT INTO visits VALUES (11, 1, 1, 'new')"
 )
+
+// defineCursorLoop returns a procedure loop_rows that runs loopBody for each value v of query, and then finalStatement.
+func defineCursorLoop(query, loopBody, finalStatement string) string {
+	return "CREATE PROCEDURE loop_rows() BEGIN DECLARE is_done, v, n INT DEFAULT 0; DECLARE c CURSOR FOR " + query +
+		"; DECLARE CONTINUE HANDLER FOR NOT FOUND SET is_done = 1; OPEN c; scan: LOOP SET is_done = FALSE; FETCH c INTO v; IF is_done THEN LEAVE scan; END IF; " +
+		loopBody + "; END LOOP; CLOSE c; " + finalStatement + "; END"
+}
 
 func TestWriteThatDependsOnOutsideRowsIsRefused(t *testing.T) {
 	for _, scripts := range [][2]string{
@@ -107,6 +119,29 @@ func TestWriteThatDependsOnOutsideRowsIsRefused(t *testing.T) {
 		{"", "INSERT INTO drugs SELECT id, note, 0 FROM visits WHERE id BETWEEN 5 AND 50 ORDER BY id LIMIT 1"},
 		{"CREATE VIEW first_visit AS SELECT id FROM visits WHERE id > 5 ORDER BY id LIMIT 1", "UPDATE drugs JOIN first_visit SET total = first_visit.id"},
 		{"", "INSERT INTO visits SELECT MAX(id) + 10, 1, 1, 'next' FROM visits"},
+		{defineCursorLoop("SELECT id FROM visits", addOne, storeCount), callLoop},
+		{defineCursorLoop("SELECT id FROM visits WHERE drug = 2", addOne, storeCount), callLoop},
+		{defineCursorLoop("SELECT id FROM visits WHERE patient IN (1, 2)", addOne, storeCount), callLoop},
+		{defineCursorLoop("SELECT id FROM visits WHERE id IN (10, 20)", addOne, "CALL set_total(n)"), callLoop},
+		{defineCursorLoop("SELECT id FROM visits", addOne+"; "+storeCount, "SET n = 0"), callLoop},
+		{defineCursorLoop("SELECT id FROM visits", addOne+"; CALL set_total(n)", "SET n = 0"), callLoop},
+		{defineCursorLoop("SELECT id FROM visits", addOne, "SET @n = n"), callLoop + ";\nUPDATE drugs SET total = @n"},
+		{defineCursorLoop("SELECT id FROM patients", addOne, storeCount) + ";\n" + afterVisit + callLoop, insertVisit},
+		{defineCursorLoop("SELECT id FROM visits FORCE INDEX (PRIMARY) WHERE id > 5 AND patient IN (1, 2)", addOne, storeCount), callLoop},
+		{defineCursorLoop("SELECT id FROM visits", "SET @n = @n + 1", "SET n = 0"), "SET @n = 0;\n" + callLoop + ";\nUPDATE drugs SET total = @n"},
+		{defineCursorLoop("SELECT id FROM visits", addOne, "INSERT INTO copied VALUES (n)"), "CREATE TEMPORARY TABLE copied (n INT);\n" + callLoop + ";\nUPDATE drugs JOIN copied SET total = n"},
+		{strings.Replace(defineCursorLoop("SELECT id FROM visits", addOne, "RETURN n"), "PROCEDURE loop_rows()", "FUNCTION loop_rows() RETURNS INT READS SQL DATA", 1), "UPDATE drugs SET total = loop_rows()"},
+		{"CREATE INDEX by_clinic ON patients (clinic)", "SELECT id FROM patients WHERE clinic = 2" + storeFoundRows},
+		{"", "SELECT id FROM visits WHERE patient IN (1, 2)" + storeFoundRows},
+		{"", "SELECT id FROM visits WHERE id IN (10, 20)" + storeFoundRows},
+		{"", "SELECT id FROM patients WHERE clinic = 2" + storeFoundRows},
+		{"", "SELECT id FROM visits;\nSHOW WARNINGS" + storeFoundRows},
+		{"", "SELECT count_visits(1) FROM visits" + storeFoundRows},
+		{"CREATE PROCEDURE store_found() BEGIN DECLARE n INT; SELECT id FROM visits; SET n = 0; SET n = FOUND_ROWS(); " + storeCount + "; END", "CALL store_found()"},
+		{"", copyVisits + ";\nSET @n = ROW_COUNT();\nUPDATE drugs SET total = @n"},
+		{"", "CREATE TEMPORARY TABLE copied SELECT id FROM visits;\nSET @n = ROW_COUNT();\nUPDATE drugs SET total = @n + 5"},
+		{"CREATE PROCEDURE store_copied() BEGIN INSERT INTO copied SELECT id FROM visits; IF 1 THEN UPDATE drugs SET total = ROW_COUNT(); END IF; END",
+			copyVisits + ";\nCALL store_copied()"},
 	} {
 		server, laptop := newClinicWithTotals(t, scripts[0])
 		statements := strings.Split(scripts[1], ";\n")
@@ -178,6 +213,22 @@ UNION ALL SELECT CONCAT_WS(' ', id, patient, note) FROM visits UNION ALL SELECT 
 		{"", "SELECT id INTO @v FROM visits WHERE patient = 1 AND id > 5 ORDER BY id LIMIT 1;\nUPDATE visits SET note = 'first' WHERE id = @v"},
 		{"", "INSERT INTO visits SELECT 11, patient, (SELECT id FROM drugs WHERE id > 0 ORDER BY id LIMIT 1), 'new' FROM allergies WHERE name = 'latex' LIMIT 1"},
 		{"", "UPDATE visits SET note = 'oldest' WHERE id > 5 AND id < 15 ORDER BY id LIMIT 1"},
+		{defineCursorLoop("SELECT id FROM visits WHERE patient = 1", addOne, storeCount), callLoop},
+		{defineCursorLoop("SELECT id FROM visits WHERE drug = 1 AND patient = 1 ORDER BY note", addOne+"; "+storeCount, storeCount), callLoop},
+		{defineCursorLoop("SELECT v.id FROM visits v JOIN patients p ON p.id = patient WHERE clinic = 1", addOne, storeCount), callLoop},
+		{defineCursorLoop("SELECT id FROM visits FORCE INDEX (PRIMARY) WHERE id > 5 AND patient = 1", addOne, storeCount), callLoop},
+		{afterVisit + strings.TrimPrefix(defineCursorLoop("SELECT id FROM visits WHERE id > 5 AND patient = NEW.patient", addOne, storeCount), "CREATE PROCEDURE loop_rows()"),
+			insertVisit + ", (12, 1, 1, ''), (13, 1, 1, '')"},
+		{defineCursorLoop("SELECT id FROM drugs", addOne, storeCount), "SELECT id FROM visits;\n" + callLoop},
+		{defineCursorLoop("SELECT drug FROM visits WHERE note = 'cough'", "UPDATE drugs SET total = total + 1 WHERE id = v", "SET n = 0"), callLoop},
+		{defineCursorLoop("SELECT id FROM patients WHERE name = 'Ada'", addOne+"; INSERT INTO visits VALUES (10 + n, v, 1, 'new')", "INSERT INTO visits VALUES (15, 1, 1, 'last')") +
+			";\n" + afterVisit + "INSERT INTO audit (note) VALUES (NEW.note)", callLoop + ";\nUPDATE drugs SET total = 3"},
+		{"", "SELECT id FROM visits WHERE id = 10" + storeFoundRows},
+		{"CREATE INDEX by_clinic ON patients (clinic)", "SELECT id FROM patients WHERE clinic = 1" + storeFoundRows},
+		{"", "SELECT SQL_CALC_FOUND_ROWS id FROM visits LIMIT 1;\nSELECT FOUND_ROWS();\nUPDATE drugs SET total = 3"},
+		{"", "UPDATE visits SET note = 'new' WHERE note = 'cough';\nINSERT INTO audit (note) VALUES (ROW_COUNT())"},
+		{"", copyVisits + " WHERE patient = 1;\nUPDATE drugs SET total = ROW_COUNT()"},
+		{"", copyVisits + ";\n" + insertVisit + ";\nUPDATE drugs SET total = ROW_COUNT()"},
 		{"", "BEGIN;\nSELECT COUNT(*) FROM visits;\nSET @n = (SELECT COUNT(*) FROM visits);\nUPDATE drugs SET total = 5;\nSET @id = 11;\nINSERT INTO visits VALUES (@id, 1, 1, '');\nCOMMIT"},
 	} {
 		server, laptop := newClinicWithTotals(t, scripts[0])

@@ -1,0 +1,104 @@
+package backend
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
+
+	"meshdb/internal/model/schema"
+	"meshdb/internal/model/scope"
+	"meshdb/internal/model/typing"
+	"meshdb/internal/model/value"
+)
+
+// This file follows a scoped node's totals through a routine's cursors.
+//
+// Each fetched row is one that a full node has too. Only the end of the result, and a variable that is computed while the cursor is open,
+// depend on the absent rows.
+
+// cursorReads is part of sessionScopeReads, and lasts for the client's statement.
+type cursorReads struct {
+	// queryDepth is the ProcedureDepth of the running query of a cursor, or 0.
+	queryDepth int
+	// inCursorTotal is the table of the last PartialCursor.RecordTotal, and routineDepth the ProcedureDepth of that routine's statements.
+	inCursorTotal *schema.Table
+	routineDepth  int
+}
+
+// PartialCursor is an open cursor whose result can lack rows outside the scope.
+type PartialCursor struct{ table *schema.Table }
+
+// TraceCursorQuery calls runQuery, and returns nil if the node has all rows of its result.
+func TraceCursorQuery(ctx *sql.Context, runQuery func()) *PartialCursor {
+	t := getTransaction(ctx)
+	enclosingDepth := t.scopeReads.queryDepth
+	t.scopeReads.queryDepth = t.ProcedureDepth + 1
+	runQuery()
+	if t.scopeReads.queryDepth = enclosingDepth; t.scopeReads.inLastQuery == nil {
+		return nil
+	}
+	return &PartialCursor{t.scopeReads.inLastQuery}
+}
+
+// RecordTotal must accompany a FETCH that finds no row, and each assignment of a computed value by the routine that has c open.
+func (c *PartialCursor) RecordTotal(ctx *sql.Context) {
+	t := getTransaction(ctx)
+	t.scopeReads.inCursorTotal, t.scopeReads.routineDepth = c.table, max(t.scopeReads.routineDepth, t.ProcedureDepth+1)
+}
+
+// getUnknownInputs returns inStatement with inCursorTotal. The latter does not apply in a trigger that the routine's statement has fired,
+// which cannot read the routine's variables.
+func (t *Transaction) getUnknownInputs() unknownResults {
+	unknown := t.scopeReads.inStatement
+	if !t.Statement.IsNested || t.ProcedureDepth <= t.scopeReads.routineDepth {
+		unknown.add(unknownResults{forSharedTables: t.scopeReads.inCursorTotal})
+	}
+	return unknown
+}
+
+// isInCursorForHeldOwner reports whether the running statement is a cursor's query that gives an owner key constant values, none of which is outside.
+// As for an aggregate that a variable receives, the choice of an index then does not matter.
+func (s *Scan) isInCursorForHeldOwner(ctx *sql.Context) bool {
+	t, root := s.transaction, s.transaction.Statement.scopeReads.root
+	if root == nil || t.ProcedureDepth == 0 || t.scopeReads.queryDepth != t.ProcedureDepth {
+		return false
+	}
+	fixed := listFixedColumns(ctx, root)
+	return slices.ContainsFunc(assignmentTracer{ctx: ctx}.listTables(root), func(read *table) bool {
+		held, rule, err := t.provider.findScopeRule(s.source.GetView(), read.definition)
+		if err != nil || rule == nil || rule.Positions == nil {
+			return false
+		}
+		_, namesOwner := findOwnerSelection(fixed, held, rule)
+		return namesOwner && !slices.ContainsFunc(fixed, func(column fixedColumn) bool { return s.namesAbsentParent(ctx, held, rule, column) })
+	})
+}
+
+// namesAbsentParent reports whether column is the whole owner key of rule, and a literal or variable of its operands is a parent that the node lacks.
+func (s *Scan) namesAbsentParent(ctx *sql.Context, held *heldScope, rule *scope.Rule, column fixedColumn) bool {
+	ownerColumn := rule.Table.Columns[rule.Positions[0]]
+	if rule.Kind == scope.KindRoot || len(rule.Positions) > 1 || !strings.EqualFold(column.name, ownerColumn.Name) ||
+		column.source != nil && column.source.definition.ID != rule.Table.ID {
+		return false
+	}
+	parent := rule.Parent.Table
+	return slices.ContainsFunc(column.operands, func(operand sql.Expression) bool {
+		switch operand.(type) {
+		case *expression.Literal, *typing.Variable:
+		default:
+			return false
+		}
+		compared, err := operand.Eval(ctx, nil)
+		if compared == nil || err != nil {
+			return false
+		}
+		values := make([]value.Value, len(parent.Columns))
+		if values[parent.Primary.Positions[0]], err = ownerColumn.Type.Encode(compared); err != nil {
+			return false
+		}
+		isHeld, _ := s.holdsOwner(held, rule, parent.AppendKey(nil, parent.Primary, values)) // a parent that cannot be read counts as absent
+		return !isHeld
+	})
+}
