@@ -158,6 +158,18 @@ func TestGrantDoesNotCoverOlderObjectOfBranch(t *testing.T) {
 	}
 }
 
+func TestGrantDoesNotCoverViewOfDroppedDatabase(t *testing.T) {
+	node := newTestNode(t)
+	const creation = "CREATE DATABASE reports; CREATE VIEW reports.unchanged AS SELECT 1 AS n; CREATE VIEW reports.cohort AS SELECT "
+	node.root.execute("CREATE TABLE t (id INT); CREATE USER analyst; GRANT SELECT ON t TO analyst; GRANT EXECUTE ON PROCEDURE main.mesh_branch TO analyst; " + creation + "'Ada' AS name")
+	node.openSession("analyst", "main").execute("CALL mesh_branch('study')")
+	node.root.execute("DROP DATABASE reports; " + creation + "'masked' AS name; GRANT SELECT ON reports.cohort TO analyst; GRANT SELECT ON reports.unchanged TO analyst")
+	analyst := node.openSession("analyst", "main")
+	analyst.requireRows("SELECT * FROM reports.cohort", "masked")
+	analyst.requireError("SELECT * FROM `reports@study`.cohort", 1142)
+	analyst.requireRows("SELECT * FROM `reports@study`.unchanged", "1")
+}
+
 func TestTextOfStoredObjectNeedsItsPrivilege(t *testing.T) {
 	node := newTestNode(t)
 	node.root.execute("CREATE TABLE t (id TEXT); CREATE VIEW inner_view AS SELECT CONCAT(id, 'secret') AS id FROM t; CREATE VIEW v AS SELECT id FROM inner_view WHERE id <> 'secret'; " +
