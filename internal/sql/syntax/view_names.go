@@ -57,7 +57,10 @@ func (e *tokenEditor) expandTableStatements() string {
 			e.replacements[index] = "SELECT * FROM"
 		}
 	}
-	return e.String()
+	if len(e.tokens) == 0 {
+		return e.text
+	}
+	return e.String() + e.text[e.tokens[len(e.tokens)-1].GetEnd():] // the suffix can close a versioned comment of formats 1 and 2
 }
 
 // viewResolver keeps the first error, after which its results are meaningless.
