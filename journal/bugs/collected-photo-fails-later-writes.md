@@ -9,6 +9,8 @@ or answers that it needs none, which ends the wait.
 
 **Rejected.** Trusting `IsNeeded` in the answer about holders: a server that lacks the commit, or has not noticed a lost file, does not report the value as needed either.
 
-**Cost.** One scan of the server's references. A write that begins during that scan can still fail once. Above one replica, writes still fail while some servers have collected the value and another holds it.
+**Cost.** One scan of the server's references. A write that begins during that scan can still fail once.
+
+**Open.** `partly_collected_photo_fails_later_writes.py`. A pin has one state for all servers, so the answer of the remaining holder replaces that of the server which needs none.
 
 **Tests.** `TestWaitForValueHoldersEndsForACollectedValue`, `TestWaitForValueHoldersSuppliesALostValueAgain` and `collected_awaited_photo_fails_later_writes.py`.

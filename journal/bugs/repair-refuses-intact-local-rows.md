@@ -11,5 +11,7 @@
 **Cost.** These remain uncertain if the damage covers their keys: a row without a sequence number (ingested, or compacted to the last level), a table that no manifest lists, and a table beside a rolled-back log,
 which assigns numbers again.
 
+**Open.** `repair_refuses_ingested_local_rows.py`. The manifest has the sequence number of an ingested table, but the scan does not yet give it to the entries.
+
 **Tests.** `TestRepairRefusesOnlyForATableThatCanBeNewerThanALocalRow`, `TestRepairAfterAnUpgradeRefusesOnlyForADestroyedLocalWrite`, `TestMayReplaceIsFalseOnlyForAProvenLaterEntry`,
 `repair_refuses_intact_local_rows.py` and `repair_refuses_intact_local_rows_after_upgrade.py`.
