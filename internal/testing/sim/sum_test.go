@@ -48,6 +48,20 @@ func TestSumRegressions(t *testing.T) {
 	}
 }
 
+// TestOpenSumHistoriesStillFail replays the histories of journal/bugs/open-sum-history-failures.md, each of which is expected to fail.
+func TestOpenSumHistoriesStillFail(t *testing.T) {
+	t.Parallel()
+	requireFailure := func(seed uint64, run func(testing.TB)) {
+		recorder := &failureRecorder{TB: t}
+		recorder.runWithCleanups(func() { run(recorder) })
+		require.True(t, recorder.Failed(), "seed %d passes; if its bug is fixed, make it a regression seed", seed)
+	}
+	for _, seed := range []uint64{1061, 1124, 1356, 1436, 1457, 1461} {
+		requireFailure(seed, func(t testing.TB) { runSumHistory(t, seed) })
+	}
+	requireFailure(1067, func(t testing.TB) { runWorkload(t, 1067, workload.Policies) })
+}
+
 // TestPolicyRegressions replays histories of TestPolicyHistories that have failed.
 func TestPolicyRegressions(t *testing.T) {
 	t.Parallel()
