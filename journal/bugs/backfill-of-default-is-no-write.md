@@ -32,6 +32,7 @@ lost a decrement through that: `SET free_beds = capacity - 1 WHERE id IN (1, 2) 
 The tester of locks, a model, still doubled a sum through `COALESCE(VALUES(x), 0)`, a view or a guard, and lost a recount that went through a staging table, since the rule looked for aggregates in the statement.
 Now only a value from the row itself counts once under `sum`, and every other pair conflicts.
 That made two increments conflict whose select list added to the stored total, as the tester of grants, a model, showed. A select list that names the column now makes the upsert a difference.
+The first version matched the name in any table, and a second reader, a model, doubled a sum from a staging table with that column.
 
 **Open.** The loop on another connection (`open/backfills`). It sends `SELECT`, then `UPDATE ... SET a = 0, b = 1 WHERE id = 1`, exactly as an application that saves a change of `b`. For the application, a write of `a` would hide a colleague's edit,
 which testers reported twice. Three facts were considered in place of the connection: that the process added the column, that no peer has confirmed the `ALTER TABLE`, and that the statement changes nothing.

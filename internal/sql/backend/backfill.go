@@ -51,8 +51,9 @@ func (t assignmentTracer) traceUpsertBackfills(assignments []sql.Expression, sou
 	if !slices.ContainsFunc(t.listTables(source), isReplicatedTable) || t.setsOriginalColumn(assignments) {
 		return
 	}
+	selected := assignmentTracer{ctx: t.ctx, root: source}
 	t.visitAssignments(assignments, func(_ *expression.GetField, operand sql.Expression, target *table, column *schema.Column) {
-		if !t.hasInput(operand) || readsColumnNamed(operand, column.Name) || selectsColumnNamed(source, column.Name) {
+		if !t.hasInput(operand) || t.namesColumn(operand, target.definition, column) || selected.namesColumn(operand, target.definition, column) || selected.selectsColumn(target.definition, column) {
 			return
 		}
 		if getTransaction(t.ctx).Statement.backfilledColumns.add(target.definition, column); column.Policy == schema.PolicySum {
@@ -61,18 +62,20 @@ func (t assignmentTracer) traceUpsertBackfills(assignments []sql.Expression, sou
 	})
 }
 
-// readsColumnNamed reports whether operand has a table's column with the given name outside VALUES().
-func readsColumnNamed(operand sql.Expression, name string) bool {
-	field, isField := operand.(*expression.GetField)
-	return isField && field.Table() != "" && strings.EqualFold(field.Name(), name) ||
-		!typing.IsInsertedValue(operand) && slices.ContainsFunc(operand.Children(), func(child sql.Expression) bool { return readsColumnNamed(child, name) })
+// namesColumn reports whether operand names column outside VALUES(), in a table of t.root that is definition or reads it.
+func (t assignmentTracer) namesColumn(operand sql.Expression, definition *schema.Table, column *schema.Column) bool {
+	if field, isField := operand.(*expression.GetField); isField {
+		return field.Table() != "" && strings.EqualFold(field.Name(), column.Name) &&
+			slices.ContainsFunc(t.listTables(t.findSource(field)), func(read *table) bool { return read.definition.ID == definition.ID })
+	}
+	return !typing.IsInsertedValue(operand) && slices.ContainsFunc(operand.Children(), func(child sql.Expression) bool { return t.namesColumn(child, definition, column) })
 }
 
-// selectsColumnNamed is readsColumnNamed for the select list of query. A condition, or a view's list, can name a column without passing its value on.
-func selectsColumnNamed(query sql.Node, name string) (found bool) {
-	transform.Inspect(query, func(node sql.Node) bool {
+// selectsColumn is namesColumn for the select list of t.root. A condition, or a view's list, can name a column without passing its value on.
+func (t assignmentTracer) selectsColumn(definition *schema.Table, column *schema.Column) (found bool) {
+	transform.Inspect(t.root, func(node sql.Node) bool {
 		if projector, isProjector := node.(sql.Projector); isProjector {
-			found = found || slices.ContainsFunc(projector.ProjectedExprs(), func(selected sql.Expression) bool { return readsColumnNamed(selected, name) })
+			found = found || slices.ContainsFunc(projector.ProjectedExprs(), func(selected sql.Expression) bool { return t.namesColumn(selected, definition, column) })
 		}
 		_, isNamed := node.(sql.Nameable)
 		return !isNamed

@@ -81,7 +81,7 @@ func TestPromisesHoldWithCrossReferences(t *testing.T) {
 }
 
 func TestPromisesHoldWithReassignments(t *testing.T) {
-	runFewSeeds(t, []uint64{1, 2}, func(t *testing.T, seed uint64) { runFaultHistory(t, seed, false, (*faultHistory).reassignLaptop) })
+	runFewSeeds(t, []uint64{1, 2, 41}, func(t *testing.T, seed uint64) { runFaultHistory(t, seed, false, (*faultHistory).reassignLaptop) })
 }
 
 // reassignLaptop gives a laptop a random scope in one of 25 steps.
@@ -221,8 +221,8 @@ func (n *node) finishStatement(isAccepted bool) bool {
 	return isAccepted
 }
 
-// reassignmentErrorPattern matches the refusals of two laptops of which one has not heard of the other's scope, or of its former colleagues; see open/scoped_sync.
-var reassignmentErrorPattern = regexp.MustCompile("as a member of its scope; sync it with a server|has had another scope")
+// reassignmentErrorPattern matches the refusal of two laptops of which one has not heard of the other's scope.
+var reassignmentErrorPattern = regexp.MustCompile("as a member of its scope; sync it with a server")
 
 func (h *faultHistory) checkLinks() {
 	h.links = slices.DeleteFunc(h.links, func(end *replicationtest.End) bool {
