@@ -19,6 +19,13 @@ on an otherwise idle machine with 32 AMD EPYC cores, four for each node. The ora
 
 No difference exceeds the spread of the runs. The workload has no revert, migration or scope, which is where most of the fixes are.
 
+The same comparison with 44ee77f9 gave 1.58, 1.69 and 2.01 s for 2acaf1fc, and 2.24, 1.80 and 1.59 s, with the same bytes and conflicts.
+
+## A scoped laptop's return
+
+With `--scoped --clinics 10`, 2acaf1fc took 2.60, 2.80 and 2.94 s, and downloaded 3.7 MB. 44ee77f9 took 6.37, 8.24 and 7.26 s for 18.3 MB, with the same 938 conflicts.
+That was [a fault](bugs/deletion-of-evicted-row-forces-whole-download.md), and the comparison has not been repeated at this size since its fix.
+
 ## Not measured yet
 
-The scoped return, the revert of 100,000 rows with its conflict count, the commit rate, and the fixes after 88c7842a.
+The revert of 100,000 rows with its conflict count, and the commit rate.

@@ -202,6 +202,14 @@ func (i *interval) keepRecord(updater *derive.RowUpdater, key, stored []byte) er
 	} else if record == nil {
 		return i.replaceRecord(updater, key, nil)
 	}
+	// derive.ApplyInScope gives a verdict to the deletion of an evicted row. The sender's record has none, or it would not be omitted.
+	verdicts := record.Verdicts
+	record.Verdicts = nil
+	for _, verdict := range verdicts {
+		if i.isWhole || verdict.Kind != merge.VerdictOutside || !record.SelectRow(verdict.Generation).IsDeleted() {
+			record.Verdicts = append(record.Verdicts, verdict)
+		}
+	}
 	fingerprint := scoping.GetFingerprint(i.table.ID, record)
 	if i.isWhole {
 		var isKept bool
@@ -209,7 +217,7 @@ func (i *interval) keepRecord(updater *derive.RowUpdater, key, stored []byte) er
 			return i.replaceRecord(updater, key, nil)
 		}
 	}
-	if i.keptChecksum.Add(fingerprint); merge.IsTombstoneEncoding(stored) {
+	if i.keptChecksum.Add(fingerprint); merge.IsTombstoneEncoding(stored) || len(record.Verdicts) < len(verdicts) {
 		return i.replaceRecord(updater, key, record) // only the tail may leave a tombstone; see derive.checkScopedChild
 	}
 	return nil

@@ -165,3 +165,22 @@ func TestDownloadedChildIsListedIfTheTailHasRemovedItsParent(t *testing.T) {
 		laptop.Sync(server)
 	}
 }
+
+func TestDeletionOfEvictedRowNeedsNoWholeCopy(t *testing.T) {
+	for _, eviction := range []string{
+		"DELETE FROM visits", "UPDATE patients SET clinic = 2 WHERE id = 1", "UPDATE visits SET patient = 2", "DELETE FROM visits;\nDELETE FROM patients WHERE id = 1",
+	} {
+		t.Run(eviction, func(t *testing.T) {
+			server, laptop := newClinic(t)
+			laptop.Run("DELETE FROM visits")
+			server.Run(eviction)
+			laptop.Download(server)
+			require.NoError(t, laptop.Upload(server))
+			download, err := server.Export(laptop.NewRequest())
+			require.NoError(t, err)
+			_, err = laptop.Install(download)
+			require.NoError(t, err)
+			laptop.Sync(server)
+		})
+	}
+}
