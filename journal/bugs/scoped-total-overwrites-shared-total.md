@@ -31,9 +31,16 @@ A fetched row is one that a full node has too, so a partial cursor counts as a t
 that refuses a loop that lowers a shared stock or whose rows are audited. `ROW_COUNT()` after a write to a replicated table stays usable, since that many rows change on all nodes.
 It costs a scoped node's query one more lookup for each owner or unique key. A routine's own write to a shared table after such a loop is refused even if it uses no variable, as after `SELECT COUNT(*) INTO`.
 
-**Open.** A cursor's count can be written to a scoped row, and a trigger or a writing function can pass it on to a shared table. Telling that from a loop's other writes needs a trace of each local variable, including control flow.
-`COUNT(*)` over a temporary copy of the scope's rows is not refused either: marking each such copy would refuse the audit row of a write from a work list. `test/knownbugs/testdata/open/scoped_totals` shows both.
+**Fifth fix.** A cursor's count reached a shared table through a scoped row's trigger or a function that writes, and so did `COUNT(*)` over a temporary copy of the scope's rows. A local variable now holds a total if it keeps its
+value across a `FETCH` of a partial cursor, or is computed from such a variable or under a condition on one. The triggers and functions of a statement that reads it cannot write a shared table. A flag that a loop sets to a constant
+counts only after the cursor's end, or `IF NOT is_done` would refuse each loop. A private table that an incomplete scan or such a loop fills is a partial copy: its rows are usable, but an aggregate, subquery or cursor over it is traced
+for shared tables. Marking each read of a copy was rejected, since that refuses the stock trigger of a write from a work list.
+
+It costs two refusals, if a trigger writes a shared table: of an insert whose key is a counter of a partial cursor's loop, and of a routine that loops over a partial copy by `MIN` or `EXISTS` instead of a cursor.
+
+**Not fixable either.** `SET total = 0` and then `total = total + 1` for each fetched row are the writes of a loop that restocks. A node-local table that another connection has filled is that node's own data:
+the same statement on a full node reads other rows, so it has no result to agree with.
 
 An `UPDATE` that changes no row because of a total is not refused; it commits nothing.
 
-**Test.** `TestWriteThatDependsOnOutsideRowsIsRefused`, `TestWriteThatDependsOnlyOnTheScopeGivesFullNodesResult`.
+**Test.** `TestWriteThatDependsOnOutsideRowsIsRefused`, `TestWriteThatDependsOnlyOnTheScopeGivesFullNodesResult`, `count_of_temporary_copy_overwrites_shared_total.py`, `cursor_count_reaches_shared_table_through_trigger.py`.

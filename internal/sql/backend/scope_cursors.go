@@ -25,10 +25,17 @@ type cursorReads struct {
 	// inCursorTotal is the table of the last PartialCursor.RecordTotal, and routineDepth the ProcedureDepth of that routine's statements.
 	inCursorTotal *schema.Table
 	routineDepth  int
+	// openCursors lists those of all running routines.
+	openCursors []*PartialCursor
+	routineVariableReads
 }
 
 // PartialCursor is an open cursor whose result can lack rows outside the scope.
-type PartialCursor struct{ table *schema.Table }
+type PartialCursor struct {
+	table      *schema.Table
+	fetchCount int
+	isAtEnd    bool
+}
 
 // TraceCursorQuery calls runQuery, and returns nil if the node has all rows of its result.
 func TraceCursorQuery(ctx *sql.Context, runQuery func()) *PartialCursor {
@@ -39,19 +46,35 @@ func TraceCursorQuery(ctx *sql.Context, runQuery func()) *PartialCursor {
 	if t.scopeReads.queryDepth = enclosingDepth; t.scopeReads.inLastQuery == nil {
 		return nil
 	}
-	return &PartialCursor{t.scopeReads.inLastQuery}
+	opened := &PartialCursor{table: t.scopeReads.inLastQuery}
+	t.scopeReads.openCursors = append(t.scopeReads.openCursors, opened)
+	return opened
 }
 
-// RecordTotal must accompany a FETCH that finds no row, and each assignment of a computed value by the routine that has c open.
+// RecordFetch must precede the assignments of each FETCH.
+func (c *PartialCursor) RecordFetch(ctx *sql.Context, isAtEnd bool) {
+	if c.fetchCount, c.isAtEnd = c.fetchCount+1, isAtEnd; isAtEnd {
+		c.RecordTotal(ctx)
+	}
+}
+
+// RecordClose must accompany the release of the cursor's rows.
+func (c *PartialCursor) RecordClose(ctx *sql.Context) {
+	reads := &getTransaction(ctx).scopeReads
+	reads.openCursors = slices.DeleteFunc(reads.openCursors, func(other *PartialCursor) bool { return other == c })
+}
+
+// RecordTotal must accompany each assignment of a computed value by the routine that has c open.
 func (c *PartialCursor) RecordTotal(ctx *sql.Context) {
 	t := getTransaction(ctx)
 	t.scopeReads.inCursorTotal, t.scopeReads.routineDepth = c.table, max(t.scopeReads.routineDepth, t.ProcedureDepth+1)
 }
 
 // getUnknownInputs returns inStatement with inCursorTotal. The latter does not apply in a trigger that the routine's statement has fired,
-// which cannot read the routine's variables.
+// which gets only the variables that this statement reads.
 func (t *Transaction) getUnknownInputs() unknownResults {
 	unknown := t.scopeReads.inStatement
+	unknown.add(unknownResults{forSharedTables: t.scopeReads.inputs.total})
 	if !t.Statement.IsNested || t.ProcedureDepth <= t.scopeReads.routineDepth {
 		unknown.add(unknownResults{forSharedTables: t.scopeReads.inCursorTotal})
 	}

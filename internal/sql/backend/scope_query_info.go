@@ -115,24 +115,35 @@ func (t *Transaction) PublishPartialCount() {
 // recordCountedScan follows the opening of a scan. A row count omits outside rows unless the scan is for owners or unique keys that the node has.
 func (s *Scan) recordCountedScan(ctx *sql.Context) error {
 	t, reads := s.transaction, &s.transaction.Statement.scopeReads
-	if !t.provider.isScoped || !t.Statement.IsQuery && !reads.fillsPrivateTable || s.source == nil || reads.partiallyCounted != nil {
+	if !t.provider.isScoped || !t.Statement.IsQuery && reads.filledTable == nil || s.source == nil || reads.partiallyCounted != nil {
 		return nil
 	}
-	held, rule, err := t.provider.findScopeRule(s.source.GetView(), s.table.definition)
+	counted, err := s.findPartiallyCountedTable(ctx)
+	if reads.partiallyCounted = counted; counted != nil && reads.filledTable != nil {
+		t.scopeReads.recordPartialCopy(getPrivateTableKey(reads.filledTable.branchName, reads.filledTable.definition), counted)
+	}
+	t.PublishPartialCount()
+	return err
+}
+
+// findPartiallyCountedTable returns the table whose outside rows the scan can lack, or nil.
+func (s *Scan) findPartiallyCountedTable(ctx *sql.Context) (*schema.Table, error) {
+	if original, err := s.findIncompleteCopy(); original != nil {
+		return original, err
+	}
+	held, rule, err := s.transaction.provider.findScopeRule(s.source.GetView(), s.table.definition)
 	if rule == nil || rule.Positions == nil {
-		return err
+		return nil, err
 	}
 	for _, keys := range s.remaining {
 		coverage, err := s.findCoverage(held, rule, keys)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		isComplete := coverage == coverageComplete || coverage == coverageAnyOwner && s.isInCursorForHeldOwner(ctx)
 		if !isComplete || s.source.GetView().HasTailOfFormerScope() {
-			reads.partiallyCounted = s.table.definition
-			t.PublishPartialCount()
-			break
+			return s.table.definition, nil
 		}
 	}
-	return nil
+	return nil, nil
 }

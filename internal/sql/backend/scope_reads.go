@@ -46,8 +46,8 @@ type statementScopeReads struct {
 	root sql.Node
 	// assignsInsertID is true if root has a call of LAST_INSERT_ID with an argument.
 	assignsInsertID bool
-	// fillsPrivateTable is true for an insert into a temporary or node-local table.
-	fillsPrivateTable bool
+	// filledTable is the target of an insert into a temporary or node-local table.
+	filledTable *table
 	// partiallyCounted is a table whose outside rows can be missing from the statement's row count.
 	partiallyCounted *schema.Table
 	tests            map[commit.TableID]absenceTest
@@ -70,6 +70,8 @@ type sessionScopeReads struct {
 	replacedNames []string
 	// inPrivateTables is unknownResults.forSharedTables for all temporary and node-local tables.
 	inPrivateTables *schema.Table
+	// partialCopies has, for each partial copy, the table whose outside rows it lacks.
+	partialCopies map[privateTableKey]*schema.Table
 	queryInfoReads
 	cursorReads
 }
@@ -167,7 +169,9 @@ func TraceScopeReads(ctx *sql.Context, node sql.Node) error {
 	}
 	switch node := node.(type) {
 	case *plan.InsertInto:
-		reads.fillsPrivateTable = tracer.hasPrivateTable(node.Destination)
+		if tracer.hasPrivateTable(node.Destination) {
+			reads.filledTable = tracer.listTables(node.Destination)[0]
+		}
 		addLimitTest(node.Source)
 	case *plan.SubqueryAlias:
 		addLimitTest(node.Child)
@@ -176,7 +180,9 @@ func TraceScopeReads(ctx *sql.Context, node sql.Node) error {
 	case *plan.TableCountLookup:
 		addTest(node, true)
 		for _, counted := range tracer.listTables(node) {
-			if test, isTested := reads.tests[counted.definition.ID]; isTested {
+			if test, isTested := reads.tests[counted.definition.ID]; t.findCopiedTable(counted) != nil {
+				t.addIncompleteCopyScan(t.findCopiedTable(counted), test)
+			} else if isTested {
 				t.addIncompleteScan(counted.definition, test)
 			}
 		}
@@ -210,9 +216,17 @@ func TraceScopeReads(ctx *sql.Context, node sql.Node) error {
 
 // addAbsenceTests records the tables of query, which is the input of one operator.
 func (t *Transaction) addAbsenceTests(ctx *sql.Context, query sql.Node, isAggregated bool) error {
-	tables, namesOwner := assignmentTracer{ctx: ctx}.listTables(query), false
+	reads, tables, namesOwner := &t.Statement.scopeReads, assignmentTracer{ctx: ctx}.listTables(query), false
 	tests, fixed, isPerOwner := map[commit.TableID]absenceTest{}, listFixedColumns(ctx, query), false
 	for _, tested := range tables {
+		if original := t.findCopiedTable(tested); original != nil {
+			selectsOwners, err := t.aggregatesCopyByOwner(ctx, fixed, original)
+			if err != nil {
+				return err
+			}
+			reads.addTest(tested.definition.ID, absenceTest{totalsOwners: isAggregated && !selectsOwners})
+			continue
+		}
 		opened, err := t.open(ctx, tested.branchName)
 		if err != nil {
 			return err
@@ -234,15 +248,17 @@ func (t *Transaction) addAbsenceTests(ctx *sql.Context, query sql.Node, isAggreg
 		selectsOwners, hasConstantOwner := findOwnerSelection(fixed, held, rule)
 		isPerOwner, namesOwner = isPerOwner || selectsOwners, namesOwner || hasConstantOwner
 	}
-	reads := &t.Statement.scopeReads
-	if reads.tests == nil {
-		reads.tests = map[commit.TableID]absenceTest{}
-	}
 	for id, test := range tests {
-		previous := reads.tests[id]
-		reads.tests[id] = absenceTest{previous.totalsOwners || isAggregated && !namesOwner, previous.ignoresOwner || test.ignoresOwner || isAggregated && !isPerOwner}
+		reads.addTest(id, absenceTest{isAggregated && !namesOwner, test.ignoresOwner || isAggregated && !isPerOwner})
 	}
 	return nil
+}
+
+func (r *statementScopeReads) addTest(id commit.TableID, test absenceTest) {
+	if r.tests == nil {
+		r.tests = map[commit.TableID]absenceTest{}
+	}
+	r.tests[id] = absenceTest{r.tests[id].totalsOwners || test.totalsOwners, r.tests[id].ignoresOwner || test.ignoresOwner}
 }
 
 // recordScopeRead follows the opening of a scan.
@@ -251,6 +267,9 @@ func (s *Scan) recordScopeRead() error {
 	test, isTested := s.transaction.Statement.scopeReads.tests[table.ID]
 	if !isTested || s.source == nil {
 		return nil
+	} else if original, err := s.findIncompleteCopy(); original != nil {
+		s.transaction.addIncompleteCopyScan(original, test)
+		return err
 	}
 	held, rule, err := s.transaction.provider.findScopeRule(s.source.GetView(), table)
 	if rule == nil {
@@ -288,7 +307,7 @@ func (s *Scan) findCoverage(held *heldScope, rule *scope.Rule, keys keyRange) (c
 	if owner := findOwnerInRange(rule, s.index, keys); owner != nil {
 		coverage = coverageAbsentOwner
 		isComplete, err = s.holdsOwner(held, rule, owner)
-	} else if keys.isPoint && s.index.Unique && s.index.PrefixLengths == nil {
+	} else if s.isUniqueLookup(keys) {
 		coverage = coverageAbsentKey
 		isComplete, err = s.hasEntry(keys)
 	}
@@ -296,6 +315,10 @@ func (s *Scan) findCoverage(held *heldScope, rule *scope.Rule, keys keyRange) (c
 		return coverageComplete, err
 	}
 	return coverage, err
+}
+
+func (s *Scan) isUniqueLookup(keys keyRange) bool {
+	return keys.isPoint && s.index.Unique && s.index.PrefixLengths == nil
 }
 
 // findOwnerInRange returns the value of the owner key, or scope column, that all entries of index in keys have, or nil.
@@ -362,6 +385,9 @@ func (w rowWriter) checkScopeReads(table *schema.Table, before []value.Value) er
 	reads, session := &t.Statement.scopeReads, &t.scopeReads
 	if table.IsLocal || isTemporary(w.source.branchName) {
 		session.inPrivateTables = cmp.Or(session.inPrivateTables, reads.lasting.forSharedTables, t.getUnknownInputs().forSharedTables)
+		if before == nil && len(session.openCursors) > 0 {
+			session.recordPartialCopy(getPrivateTableKey(w.source.branchName, table), session.openCursors[0].table)
+		}
 		return nil
 	}
 	unknown := reads.unknown

@@ -170,6 +170,7 @@ func (t *Transaction) TruncateTemporaryTable(name TableName) {
 	emptied := t.findTemporaryTable(name)
 	emptied.replaceTransaction(t.provider.store.BeginDetached(emptied.GetCatalog()))
 	emptied.isChanged, emptied.lastKey, emptied.replacedRowCount, emptied.inputs = true, 0, 0, nil
+	delete(t.scopeReads.partialCopies, privateTableKey{branchName: emptied.branchName})
 }
 
 // DropTemporaryTables removes all of the session's temporary tables.
@@ -183,6 +184,7 @@ func (t *Transaction) removeTemporaryTable(removed *temporaryTable) {
 	removed.Rollback()
 	removed.committed.transaction.Rollback()
 	delete(t.temporaryTables, removed.branchName)
+	delete(t.scopeReads.partialCopies, privateTableKey{branchName: removed.branchName})
 }
 
 func planChanges(catalog *schema.Catalog, changes ...schema.Change) (_ *schema.Catalog, err error) {

@@ -145,14 +145,14 @@ func (s scope) compileChoice(operand sqlparser.Expr, tests []sqlparser.Expr, bra
 		choice.Whens = append(choice.Whens, &sqlparser.When{Cond: test, Val: formatIndex(index)})
 	}
 	query := s.bindExpression(choice)
-	return func(running *execution) error {
+	return s.traceInputs(query, func(running *execution) error {
 		result, err := running.evaluateQuery(query)
 		if err != nil {
 			return s.handlers.handleError(running, err)
 		}
 		index, _ := typing.GetInteger(result.Rows[0][0])
 		return branches[index](running)
-	}
+	})
 }
 
 // compileLoop takes nil for a condition that the loop lacks.

@@ -39,6 +39,9 @@ func releaseCursorsAfter(block step, cursors []*cursor) step {
 }
 
 func (c *cursor) releaseRows(ctx *sql.Context) {
+	if c.partial != nil {
+		c.partial.RecordClose(ctx)
+	}
 	c.remaining, c.partial = nil, nil
 	c.charge.Clear(ctx)
 }
@@ -87,6 +90,14 @@ func (p *Program) traceAssignment(assignment step) step {
 	}
 }
 
+// traceInputs returns a step that runs traced with the variables of tree, a result of bindStatement, as its inputs.
+func (p *Program) traceInputs(tree sqlparser.Statement, traced step) step {
+	inputs := p.inputs[tree]
+	return func(running *execution) error {
+		return backend.TraceRoutineInputs(running.ctx, inputs, func() error { return traced(running) })
+	}
+}
+
 func (s scope) compileFetch(fetch *sqlparser.FetchCursor) step {
 	source := s.findCursor(fetch.Name)
 	var targets []target
@@ -94,20 +105,20 @@ func (s scope) compileFetch(fetch *sqlparser.FetchCursor) step {
 		targets = append(targets, s.findTarget(name))
 	}
 	return func(running *execution) error {
+		if source.partial != nil {
+			source.partial.RecordFetch(running.ctx, len(source.remaining.Rows) == 0)
+		}
 		switch remaining := source.remaining; {
 		case remaining == nil:
 			return sql.ErrCursorNotOpen.New(source.name)
 		case len(remaining.Columns) != len(targets):
 			return sql.ErrFetchIncorrectCount.New()
 		case len(remaining.Rows) == 0:
-			if source.partial != nil {
-				source.partial.RecordTotal(running.ctx)
-			}
 			return errNoRowFetched
 		default:
 			row := remaining.Rows[0]
 			remaining.Rows = remaining.Rows[1:]
-			return assignRow(running.ctx, targets, nil, remaining.Columns, row)
+			return backend.TraceRoutineInputs(running.ctx, nil, func() error { return assignRow(running.ctx, targets, nil, remaining.Columns, row) })
 		}
 	}
 }

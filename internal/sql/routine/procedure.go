@@ -8,6 +8,7 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"meshdb/internal/model/typing"
+	"meshdb/internal/sql/backend"
 )
 
 // CallProcedure runs a procedure of the database databaseName, with one argument for each parameter. It returns the
@@ -26,7 +27,7 @@ func (p *Program) CallProcedure(ctx *sql.Context, databaseName string, arguments
 		if declared.Direction != sqlparser.ProcedureParamDirection_Out {
 			given, err := argument.Eval(ctx, nil)
 			if err == nil {
-				err = parameter.assignValue(ctx, given, argument.Type(ctx))
+				err = passValue(ctx, argument, given, parameter)
 			}
 			if err != nil {
 				return Result{}, err
@@ -35,12 +36,21 @@ func (p *Program) CallProcedure(ctx *sql.Context, databaseName string, arguments
 	}
 	result, err := p.runBody(ctx, databaseName, runner)
 	for index := 0; err == nil && index < len(outputs); index++ {
-		err = targets[index].assignValue(ctx, outputs[index].Value, outputs[index].ValueType)
+		err = passValue(ctx, (*typing.Variable)(outputs[index]), outputs[index].Value, targets[index])
 	}
 	if len(result.Columns) == 0 {
 		result = Result{types.OkResultSchema, []sql.Row{{types.NewOkResult(0)}}}
 	}
 	return result, err
+}
+
+// passValue assigns passed, the value of source, to assigned.
+func passValue(ctx *sql.Context, source sql.Expression, passed any, assigned target) error {
+	var inputs []*typing.Variable
+	if input, isVariable := source.(*typing.Variable); isVariable {
+		inputs = append(inputs, input)
+	}
+	return backend.TraceRoutineInputs(ctx, inputs, func() error { return assigned.assignValue(ctx, passed, source.Type(ctx)) })
 }
 
 // getArgumentTarget returns nil unless argument is a variable.

@@ -5,6 +5,8 @@ import (
 
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 	errorkinds "gopkg.in/src-d/go-errors.v1"
+
+	"meshdb/internal/model/typing"
 )
 
 // namespace holds what one block declares. Names ignore case, and hide those of the enclosing blocks.
@@ -45,7 +47,10 @@ type scope struct {
 	handlers   *handlerList
 }
 
-func newScope(program *Program) scope { return scope{Program: program}.openBlock() }
+func newScope(program *Program) scope {
+	program.inputs = map[sqlparser.Statement][]*typing.Variable{}
+	return scope{Program: program}.openBlock()
+}
 
 func (s scope) openBlock() scope {
 	s.variables, s.cursors, s.conditions = newNamespace(s.variables), newNamespace(s.cursors), newNamespace(s.conditions)

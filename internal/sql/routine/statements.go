@@ -45,7 +45,7 @@ func (s scope) compileSimpleStatement(tree sqlparser.Statement) step {
 		}
 	case sqlparser.SelectStatement:
 		if targets := s.cutTargets(tree); targets != nil {
-			return s.traceAssignment(newAssignment(s.bindStatement(tree), targets...))
+			return s.traceAssignment(s.newAssignment(s.bindStatement(tree), targets...))
 		} else if s.Definition.TriggerSpec != nil || s.result != nil {
 			s.recordError(errResultSetInTrigger)
 		}
@@ -56,7 +56,7 @@ func (s scope) compileSimpleStatement(tree sqlparser.Statement) step {
 // compileSQL returns the step that hands tree to the Runner.
 func (s scope) compileSQL(tree sqlparser.Statement) step {
 	tree = s.bindStatement(tree)
-	return func(running *execution) error {
+	return s.traceInputs(tree, func(running *execution) error {
 		discardReads := backend.SaveRoutineReads(running.ctx)
 		result, err := running.runner.RunStatement(running.ctx, tree, true)
 		if result.isResultSet() {
@@ -68,11 +68,12 @@ func (s scope) compileSQL(tree sqlparser.Statement) step {
 			return errSecondResultSet
 		}
 		return err
-	}
+	})
 }
 
 // bindStatement replaces the variables of tree, and prepares it for the plan builder.
 func (s scope) bindStatement(tree sqlparser.Statement) sqlparser.Statement {
+	s.boundVariables = nil
 	switch typed := tree.(type) {
 	case *sqlparser.AlterTable: // a name in a table's definition is that of a column
 	case *sqlparser.DDL:
@@ -81,7 +82,7 @@ func (s scope) bindStatement(tree sqlparser.Statement) sqlparser.Statement {
 		tree = typing.RewriteSyntax(tree, s.replaceVariables)
 	}
 	tree = binder.RewriteStatement(tree)
-	s.Statements = append(s.Statements, tree)
+	s.Statements, s.inputs[tree] = append(s.Statements, tree), s.boundVariables
 	return tree
 }
 
@@ -126,8 +127,8 @@ func (e *execution) evaluateQuery(query sqlparser.Statement) (Result, error) {
 }
 
 // newAssignment returns the step that assigns the only row of query to targets.
-func newAssignment(query sqlparser.Statement, targets ...target) step {
-	return func(running *execution) error {
+func (p *Program) newAssignment(query sqlparser.Statement, targets ...target) step {
+	return p.traceInputs(query, func(running *execution) error {
 		switch result, err := running.evaluateQuery(query); {
 		case err != nil:
 			return err
@@ -140,7 +141,7 @@ func newAssignment(query sqlparser.Statement, targets ...target) step {
 		default:
 			return assignRow(running.ctx, targets, query, result.Columns, result.Rows[0])
 		}
-	}
+	})
 }
 
 // selectsLiteral reports whether the column at index of query, which can be nil, is a literal.

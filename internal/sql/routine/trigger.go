@@ -8,6 +8,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"meshdb/internal/model/typing"
 	"meshdb/internal/sql/backend"
 )
 
@@ -137,13 +138,15 @@ func (p *Program) FireTrigger(ctx *sql.Context, table backend.TriggerTable, oldR
 			row = newRow
 		}
 		used.ColumnType = table.GetColumnType(position)
-		if used.Value, used.ValueType = row[position], columns[position].Type; oldRow == nil && p.Definition.TriggerSpec.Time == sqlparser.BeforeStr {
+		used.setValue(ctx, row[position])
+		if used.ValueType = columns[position].Type; oldRow == nil && p.Definition.TriggerSpec.Time == sqlparser.BeforeStr {
 			_ = used.assignValue(ctx, used.Value, used.ValueType) // the INSERT converts it later, and reports a value that does not fit
 		}
 	}
 	_, err := p.runBody(ctx, table.GetDatabaseName(), runner)
 	for _, used := range p.fields {
 		if used.isAssigned {
+			backend.RecordRoutineVariableRead(ctx, (*typing.Variable)(&used.variable))
 			newRow[columns.IndexOfColName(used.columnName)] = used.Value
 		}
 	}

@@ -11,6 +11,7 @@ import (
 
 	"meshdb/internal/model/typing"
 	"meshdb/internal/model/value"
+	"meshdb/internal/sql/backend"
 	"meshdb/internal/sql/planner"
 )
 
@@ -28,9 +29,14 @@ func (v *variable) assignValue(ctx *sql.Context, assigned any, source sql.Type) 
 		converted = strings.TrimRight(text, " ")
 	}
 	if err == nil {
-		v.Value = converted
+		v.setValue(ctx, converted)
 	}
 	return err
+}
+
+func (v *variable) setValue(ctx *sql.Context, converted any) {
+	v.Value = converted
+	backend.RecordRoutineVariableWrite(ctx, (*typing.Variable)(v))
 }
 
 // userVariable is the name of a variable of the session, without its @.
@@ -70,12 +76,12 @@ func (s scope) compileVariables(declared *sqlparser.DeclareVariables) step {
 	var steps []step
 	for _, name := range declared.Names {
 		created := s.declareVariable(name.String(), declared.VarType)
-		steps = append(steps, func(*execution) error {
-			created.Value = nil
+		steps = append(steps, func(running *execution) error {
+			created.setValue(running.ctx, nil)
 			return nil
 		})
 		if initialValue != nil {
-			steps = append(steps, newAssignment(initialValue, created))
+			steps = append(steps, s.newAssignment(initialValue, created))
 		}
 	}
 	return joinSteps(steps)
@@ -114,7 +120,7 @@ func (s scope) compileSet(set *sqlparser.Set) step {
 			s.recordAssignment(assigned, assignment.Expr)
 		}
 		if assigned := s.findVariable(assignment.Name); assigned != nil && assignment.Scope == sqlparser.SetScope_None {
-			steps = append(steps, newAssignment(s.bindExpression(assignment.Expr), assigned))
+			steps = append(steps, s.newAssignment(s.bindExpression(assignment.Expr), assigned))
 		} else {
 			steps = append(steps, s.compileSQL(&sqlparser.Set{Exprs: sqlparser.SetVarExprs{assignment}}))
 		}
@@ -158,6 +164,7 @@ func (s scope) replaceVariables(node any) any {
 			read.isRead = true
 		}
 		if found := s.findVariable(node); found != nil {
+			s.boundVariables = append(s.boundVariables, (*typing.Variable)(found))
 			return typing.InjectSyntax(&reference{variable: found, program: s.Program})
 		}
 	case *sqlparser.SubstrExpr: // its operand can only be a name

@@ -39,6 +39,11 @@ const (
 	callLoop       = "CALL loop_rows()"
 	storeFoundRows = ";\nSET @n = FOUND_ROWS();\nUPDATE drugs SET total = @n + 1"
 	copyVisits     = "CREATE TEMPORARY TABLE copied (id INT);\nINSERT INTO copied SELECT id FROM visits"
+	copyTotal      = ";\nCREATE TRIGGER copy_total AFTER UPDATE ON patients FOR EACH ROW UPDATE drugs SET total = NEW.total + 1"
+	lowerStock     = ";\n" + afterVisit + "UPDATE drugs SET total = total - 1 WHERE id = NEW.drug"
+	storeInPatient = "UPDATE patients SET total = n + 1"
+	countCopy      = ";\nUPDATE drugs SET total = (SELECT COUNT(*) + 1 FROM copied)"
+	createWorkList = "CREATE TEMPORARY TABLE work (id INT PRIMARY KEY, patient INT) SELECT id, patient FROM visits WHERE note = 'cough';\n"
 	insertVisit    = "INSERT INTO visits VALUES (11, 1, 1, 'new')"
 )
 
@@ -142,6 +147,29 @@ func TestWriteThatDependsOnOutsideRowsIsRefused(t *testing.T) {
 		{"", "CREATE TEMPORARY TABLE copied SELECT id FROM visits;\nSET @n = ROW_COUNT();\nUPDATE drugs SET total = @n + 5"},
 		{"CREATE PROCEDURE store_copied() BEGIN INSERT INTO copied SELECT id FROM visits; IF 1 THEN UPDATE drugs SET total = ROW_COUNT(); END IF; END",
 			copyVisits + ";\nCALL store_copied()"},
+		{"", copyVisits + countCopy},
+		{"", copyVisits + " WHERE drug = 2" + countCopy},
+		{"", "CREATE TEMPORARY TABLE copied SELECT id FROM visits" + countCopy},
+		{"", "CREATE TEMPORARY TABLE first SELECT id FROM visits;\nCREATE TEMPORARY TABLE copied SELECT id FROM first" + countCopy},
+		{"", "CREATE TEMPORARY TABLE first SELECT id FROM visits;\nALTER TABLE first ADD PRIMARY KEY (id);\nALTER TABLE first RENAME TO copied" + countCopy},
+		{"CREATE TABLE copied (id INT PRIMARY KEY) COMMENT 'mesh:local'", "INSERT INTO copied SELECT id FROM visits" + countCopy},
+		{"CREATE TABLE copied (id INT PRIMARY KEY) COMMENT 'mesh:local'", "INSERT INTO copied SELECT id FROM visits;\nSELECT COUNT(*) FROM copied INTO @n;\nCALL set_total(@n)"},
+		{"", copyVisits + ";\nSELECT MAX(id) INTO @n FROM copied;\nUPDATE drugs SET total = @n"},
+		{"", copyVisits + ";\nSELECT id FROM copied" + storeFoundRows},
+		{"", "CREATE TEMPORARY TABLE used (drug INT PRIMARY KEY) SELECT drug FROM visits;\nDELETE FROM drugs WHERE NOT EXISTS (SELECT 1 FROM used WHERE drug = id)"},
+		{copyTotal[2:], copyVisits + ";\nUPDATE patients SET total = (SELECT COUNT(*) FROM copied)"},
+		{defineCursorLoop("SELECT id FROM copied", addOne, storeCount), copyVisits + ";\n" + callLoop},
+		{defineCursorLoop("SELECT id FROM visits", "INSERT INTO copied VALUES (v)", "SET n = 0"), "CREATE TEMPORARY TABLE copied (id INT);\n" + callLoop + countCopy},
+		{defineCursorLoop("SELECT id FROM visits", addOne, storeInPatient) + copyTotal, callLoop},
+		{defineCursorLoop("SELECT id FROM visits", "SET n = 1", storeInPatient) + copyTotal, callLoop},
+		{defineCursorLoop("SELECT id FROM visits", "SET n = 0", "UPDATE patients SET total = v") + copyTotal, callLoop},
+		{defineCursorLoop("SELECT id FROM visits", addOne, "SET v = n * 2; UPDATE patients SET total = v") + copyTotal, callLoop},
+		{defineCursorLoop("SELECT id FROM visits", addOne, "IF n < 2 THEN UPDATE patients SET total = 5; END IF") + copyTotal, callLoop},
+		{defineCursorLoop("SELECT id FROM visits", addOne, "IF n < 2 THEN SET v = 5; END IF; UPDATE patients SET total = v") + copyTotal, callLoop},
+		{defineCursorLoop("SELECT id FROM visits", "CALL add_one(n)", "CALL store(n)") + copyTotal +
+			";\nCREATE PROCEDURE add_one(INOUT n INT) " + addOne + ";\nCREATE PROCEDURE store(n INT) " + storeInPatient, callLoop},
+		{defineCursorLoop("SELECT id FROM visits", addOne, "SET v = store(n)") +
+			";\nCREATE FUNCTION store(n INT) RETURNS INT MODIFIES SQL DATA BEGIN " + storeCount + "; RETURN 1; END", callLoop},
 	} {
 		server, laptop := newClinicWithTotals(t, scripts[0])
 		statements := strings.Split(scripts[1], ";\n")
@@ -223,6 +251,22 @@ UNION ALL SELECT CONCAT_WS(' ', id, patient, note) FROM visits UNION ALL SELECT 
 		{defineCursorLoop("SELECT drug FROM visits WHERE note = 'cough'", "UPDATE drugs SET total = total + 1 WHERE id = v", "SET n = 0"), callLoop},
 		{defineCursorLoop("SELECT id FROM patients WHERE name = 'Ada'", addOne+"; INSERT INTO visits VALUES (10 + n, v, 1, 'new')", "INSERT INTO visits VALUES (15, 1, 1, 'last')") +
 			";\n" + afterVisit + "INSERT INTO audit (note) VALUES (NEW.note)", callLoop + ";\nUPDATE drugs SET total = 3"},
+		{defineCursorLoop("SELECT id FROM patients WHERE name = 'Ada' UNION ALL SELECT id + 1 FROM patients WHERE name = 'Ada'",
+			addOne+"; SET v = v + 10; IF NOT is_done THEN INSERT INTO visits VALUES (v, 1, 1, 'new'); END IF",
+			"INSERT INTO audit (note) VALUES (n); INSERT INTO visits VALUES (15, 1, 1, 'last')") + lowerStock, callLoop},
+		{defineCursorLoop("SELECT id FROM patients WHERE name = 'Ada' UNION ALL SELECT id + 1 FROM patients WHERE name = 'Ada'",
+			"CALL get_key(v, n); INSERT INTO visits VALUES (n, 1, 1, 'new')", "SET n = 15; INSERT INTO visits VALUES (n, 1, 1, 'last')") +
+			lowerStock + ";\nCREATE PROCEDURE get_key(v INT, OUT n INT) SET n = v + 10", callLoop},
+		{defineCursorLoop("SELECT id FROM visits WHERE patient = 1", addOne, storeInPatient+" WHERE id = 1") + copyTotal, callLoop},
+		{lowerStock[2:], createWorkList + "INSERT INTO visits SELECT id + 1, patient, 1, 'new' FROM work;\nINSERT INTO drugs SELECT id, 'listed', 0 FROM work"},
+		{lowerStock[2:], createWorkList + "INSERT INTO visits SELECT 11, id, 1, 'new' FROM patients WHERE id IN (SELECT patient FROM work) OR name = 'none'"},
+		{copyTotal[2:], createWorkList + "UPDATE patients SET total = (SELECT COUNT(*) FROM work WHERE patient = patients.id) WHERE id = 1"},
+		{defineCursorLoop("SELECT id FROM work", "INSERT INTO visits VALUES (v + 1, 1, 1, 'new')", "SET n = 0") + lowerStock, createWorkList + callLoop},
+		{"", createWorkList + "SELECT MIN(id) INTO @v FROM work;\nUPDATE visits SET note = 'first' WHERE id = @v;\nINSERT INTO audit (note) SELECT COUNT(*) FROM work"},
+		{"", createWorkList + "UPDATE drugs SET total = (SELECT patient FROM work WHERE id = 10)"},
+		{"", copyVisits + " WHERE patient = 1" + countCopy},
+		{"", copyVisits + ";\nTRUNCATE copied;\nINSERT INTO copied SELECT id FROM drugs" + countCopy},
+		{"", createWorkList + "CREATE TEMPORARY TABLE copied SELECT id FROM drugs" + countCopy},
 		{"", "SELECT id FROM visits WHERE id = 10" + storeFoundRows},
 		{"CREATE INDEX by_clinic ON patients (clinic)", "SELECT id FROM patients WHERE clinic = 1" + storeFoundRows},
 		{"", "SELECT SQL_CALC_FOUND_ROWS id FROM visits LIMIT 1;\nSELECT FOUND_ROWS();\nUPDATE drugs SET total = 3"},

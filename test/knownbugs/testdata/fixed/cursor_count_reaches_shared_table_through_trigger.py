@@ -1,6 +1,6 @@
 """scopes.md, "Totals and absent rows": a write to a shared table that depends on outside rows is refused, also in a procedure.
 
-A procedure counts visits with a cursor and stores the count in a patient's row, whose trigger copies it to a shared table. The laptop's count of 1 reaches the server, which has 2 visits.
+A procedure counts visits with a cursor and stores the count in a patient's row, whose trigger copies it to a shared table. The laptop's count of 1 must not reach the server, which has 2 visits.
 CASE_CONTROL=1 counts with SELECT COUNT(*) INTO.
 """
 

@@ -1,0 +1,78 @@
+package backend
+
+import (
+	"cmp"
+
+	"github.com/dolthub/go-mysql-server/sql"
+
+	"meshdb/internal/model/schema"
+	"meshdb/internal/model/typing"
+)
+
+// This file follows a partial cursor's total through the local variables of routines, into the triggers and functions that their statements run.
+//
+// A variable holds a total if it was computed from one, or if it has kept its value across a FETCH, as a counter does.
+
+// routineVariableReads is part of cursorReads.
+type routineVariableReads struct {
+	origins map[*typing.Variable]variableOrigin
+	inputs  routineInputs
+}
+
+// routineInputs describes the variables that a routine's running statement reads.
+type routineInputs struct {
+	// total is the table of a total in one of them, or in those of an enclosing statement or condition.
+	total        *schema.Table
+	hasVariables bool
+}
+
+// variableOrigin describes the last assignment of a variable.
+type variableOrigin struct {
+	inputs routineInputs
+	// fetchCounts has that of each partial cursor that was open.
+	fetchCounts map[*PartialCursor]int
+}
+
+// findTotal returns the table of the variable's total, or nil. A flag that a loop resets for each row is none before the cursor's end.
+func (o variableOrigin) findTotal() *schema.Table {
+	for cursor, fetchCount := range o.fetchCounts {
+		if cursor.fetchCount > fetchCount && (o.inputs.hasVariables || cursor.isAtEnd) {
+			return cursor.table
+		}
+	}
+	return o.inputs.total
+}
+
+// TraceRoutineInputs calls run, which reads variables.
+func TraceRoutineInputs(ctx *sql.Context, variables []*typing.Variable, run func() error) error {
+	reads := &getTransaction(ctx).scopeReads
+	defer func(enclosing routineInputs) { reads.inputs = enclosing }(reads.inputs)
+	reads.inputs.hasVariables = len(variables) > 0
+	for _, variable := range variables {
+		RecordRoutineVariableRead(ctx, variable)
+	}
+	return run()
+}
+
+// RecordRoutineVariableRead adds variable to the inputs of the running statement.
+func RecordRoutineVariableRead(ctx *sql.Context, variable *typing.Variable) {
+	if reads := &getTransaction(ctx).scopeReads; reads.origins != nil {
+		reads.inputs.total = cmp.Or(reads.inputs.total, reads.origins[variable].findTotal())
+	}
+}
+
+// RecordRoutineVariableWrite must accompany each assignment of a parameter, local variable or field.
+func RecordRoutineVariableWrite(ctx *sql.Context, variable *typing.Variable) {
+	reads := &getTransaction(ctx).scopeReads
+	if len(reads.openCursors) == 0 && reads.inputs.total == nil {
+		delete(reads.origins, variable)
+		return
+	} else if reads.origins == nil {
+		reads.origins = map[*typing.Variable]variableOrigin{}
+	}
+	origin := variableOrigin{reads.inputs, map[*PartialCursor]int{}}
+	for _, cursor := range reads.openCursors {
+		origin.fetchCounts[cursor] = cursor.fetchCount
+	}
+	reads.origins[variable] = origin
+}
