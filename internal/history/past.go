@@ -47,22 +47,6 @@ func CanReadPast(present *schema.Catalog, id commit.TableID, databaseName, name 
 	return canSelect(databaseName, name) && canSelect(table.DatabaseName, getGrantedName(present, table))
 }
 
-// CoversBranchObject reports whether a privilege on the node's table or view with a name applies to what a branch has under it. That is
-// not so for an object that the node has replaced, or has renamed unless hasPrivilege accepts its present name.
-func CoversBranchObject(node, branch *schema.Catalog, databaseName, name string, hasPrivilege func(database, table string) bool) bool {
-	database := branch.GetDatabase(databaseName)
-	if database != nil && database.GetObject(schema.ObjectView, name) != nil {
-		return !node.HasReplacedView(database.ID, database.GetObject(schema.ObjectView, name))
-	}
-	for id, table := range branch.Tables { // the past and the conflicts of a dropped table have its last name
-		if present := node.Tables[id]; present != nil && strings.EqualFold(table.Name, name) && strings.EqualFold(table.DatabaseName, databaseName) &&
-			(table.Drop == nil || database == nil || database.GetTable(name) == nil) && !hasPrivilege(present.DatabaseName, getGrantedName(node, present)) {
-			return false
-		}
-	}
-	return true
-}
-
 // getGrantedName returns the name whose privileges cover table: its present or last one. It is empty, for the whole database, if
 // another table or a view has that name, or has had it and table is dropped. A grant outlasts the object for which it was given.
 func getGrantedName(present *schema.Catalog, table *schema.Table) string {

@@ -1,9 +1,14 @@
-# A grant on a view reads an older inner view on a branch
+# A grant on a view read an older inner view on a branch
 
-The grants tester, a model, found it. It is open. On the account's older branch, a granted view reads the unmasked earlier version of a view inside it.
+The grants tester, a model, found it. On the account's older branch, a granted view read the unmasked earlier version of a view inside it. Its fixer, a model, found the same for a table or a masking
+function inside a view.
 
-**Cause.** `CoversBranchObject` compares only the outer view's text, and the inner one has its definer's privileges.
+**Cause.** Only the text of the outer view was compared with the node's, and what it reads has its definer's privileges.
 
-**Fix.** None was tried, for lack of time. The comparison must include each view that the granted one reads.
+**Fix.** `history.GrantCoverage` compares the granted view, and each table, view and routine that its text names, transitively. Every identifier counts as a reference, so no clause is missed.
+A granted function needs no comparison: on a branch it has only its caller's privileges.
 
-**Test.** `open/stale_grants/view_grant_reads_older_inner_view_on_branch.py`, expected to fail.
+**Cost.** On an own branch, such a grant is denied after any replacement of an inner object, also a harmless one or one that only shares a column's name, until the branch is refreshed or the grant is given on it.
+Each check there scans the texts again; not measured.
+
+**Test.** `TestGrantDoesNotCoverOlderDependencyOfBranch`, and `fixed/view_grant_reads_older_inner_view_on_branch.py`.

@@ -30,6 +30,23 @@ func (c *Catalog) GetRoutineOrigin(databaseName string, kind ObjectKind, name st
 	return 0
 }
 
+// HidesRoutine reports whether the present routine with a name stands over a different, concurrently created one with one of origins.
+func (c *Catalog) HidesRoutine(databaseName string, kind ObjectKind, name string, origins []ID) bool {
+	holder := c.GetDatabase(databaseName)
+	if holder == nil || holder.GetObject(kind, name) == nil {
+		return false
+	}
+	for id, database := range c.state.databases { // of two concurrently created databases with one name, replay renames the later
+		for _, object := range database.objects {
+			if routine := object.definition; routine.Kind == kind && strings.EqualFold(routine.Name, name) && !object.isDropped && !database.isDropped &&
+				slices.Contains(origins, routine.Origin) && (id == holder.ID || routine.Origin != LegacyRoutineOrigin) && !routine.hasEqualDefinition(holder.GetObject(kind, name)) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // ListDroppedRoutines returns the dropped routines with a name, apart from those that formats 1 to 4 dropped. Unless includesContinued is
 // set, it omits those that the present routine continues.
 func (c *Catalog) ListDroppedRoutines(databaseName string, kind ObjectKind, name string, includesContinued bool) (dropped []ID) {

@@ -129,6 +129,71 @@ func TestDropOfUnrelatedRoutineKeepsGrants(t *testing.T) {
 	ada.requireRows("CALL p()", "1")
 }
 
+func TestGrantDoesNotCoverConcurrentRoutine(t *testing.T) {
+	for kind, routine := range map[string]struct {
+		creation, call string
+		errorNumber    int
+	}{
+		"FUNCTION":  {"CREATE FUNCTION r() RETURNS INT RETURN ", "SELECT r()", 1370},
+		"PROCEDURE": {"CREATE PROCEDURE r() SELECT ", "CALL r()", 1142},
+	} {
+		grant := "GRANT EXECUTE ON " + kind + " main.r TO "
+		for name, testCase := range map[string]struct{ peerResult, followingStatement, expectedResult string }{
+			"other body":        {"2", "DO 0", ""},
+			"dropped":           {"2", "DROP " + kind + " r; " + routine.creation + "3", ""},
+			"granted again":     {"2", grant + "ada", "2"},
+			"equal definitions": {"1", "DO 0", "1"},
+		} {
+			t.Run(kind+" "+name, func(t *testing.T) {
+				node := newTestNode(t)
+				node.root.execute("CREATE TABLE t (id INT); CREATE USER ada, bob; GRANT SELECT ON t TO ada, bob")
+				peer := node.newPeer()
+				peer.root.execute(routine.creation + testCase.peerResult + "; " + grant + "bob")
+				node.root.execute("INSERT INTO t VALUES (1); INSERT INTO t VALUES (2); " + routine.creation + "1; " + grant + "ada")
+				node.syncWith(peer)
+				node.openSession("bob", "main").requireRows(routine.call, testCase.peerResult)
+				node.root.execute(testCase.followingStatement)
+				if ada := node.openSession("ada", "main"); testCase.expectedResult == "" {
+					ada.requireError(routine.call, routine.errorNumber)
+				} else {
+					ada.requireRows(routine.call, testCase.expectedResult)
+				}
+			})
+		}
+	}
+}
+
+func TestGrantDoesNotCoverOlderDependencyOfBranch(t *testing.T) {
+	const (
+		maskView     = "CREATE OR REPLACE VIEW names AS SELECT 'masked' AS name FROM patients"
+		maskFunction = "CREATE OR REPLACE FUNCTION mask_name(name TEXT) RETURNS TEXT RETURN 'masked'"
+	)
+	for name, testCase := range map[string]struct{ query, masking string }{
+		"view":                   {"SELECT name FROM names", maskView},
+		"nested view":            {"SELECT name FROM `nested names`", maskView},
+		"view of other database": {"SELECT name FROM reports.listed", maskView},
+		"function":               {"SELECT MASK_NAME(name) FROM patients", maskFunction},
+		"table":                  {"SELECT name FROM patients", "RENAME TABLE patients TO records; CREATE TABLE patients AS SELECT 'masked' AS name"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			node := newTestNode(t)
+			node.root.execute("CREATE TABLE patients (name TEXT); INSERT INTO patients VALUES ('Ada'); CREATE VIEW names AS SELECT name FROM patients; " +
+				"CREATE VIEW `nested names` AS SELECT name FROM names; CREATE DATABASE reports; CREATE VIEW reports.listed AS SELECT name FROM main.names; " +
+				"CREATE FUNCTION mask_name(name TEXT) RETURNS TEXT RETURN name; CREATE VIEW unrelated AS SELECT 1; CREATE VIEW granted AS " + testCase.query +
+				"; CREATE TABLE visits (id INT); CREATE USER analyst; GRANT SELECT ON visits TO analyst; GRANT EXECUTE ON PROCEDURE main.mesh_branch TO analyst")
+			node.openSession("analyst", "main").execute("CALL mesh_branch('older')")
+			node.root.execute(testCase.masking + "; GRANT SELECT ON granted TO analyst")
+			node.openSession("analyst", "main").execute("CALL mesh_branch('newer')")
+			node.root.execute("CREATE OR REPLACE VIEW unrelated AS SELECT 2; ALTER TABLE patients ADD note TEXT")
+			node.openSession("analyst", "main@newer").requireRows("SELECT * FROM granted", "masked")
+			analyst := node.openSession("analyst", "main@older")
+			analyst.requireError("SELECT * FROM granted", 1142)
+			node.root.execute("GRANT SELECT ON `main@older`.granted TO analyst")
+			analyst.requireRows("SELECT * FROM granted", "Ada")
+		})
+	}
+}
+
 func TestGrantDoesNotCoverOlderObjectOfBranch(t *testing.T) {
 	for name, testCase := range map[string]struct{ before, after string }{
 		"view for table":  {"", "RENAME TABLE patients TO records; CREATE VIEW patients AS SELECT id FROM records"},

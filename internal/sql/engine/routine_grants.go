@@ -12,7 +12,7 @@ import (
 
 // As in MySQL, dropping a procedure or function removes the grants on it. Any node can drop one, and only an administrator can write a
 // grant's setting. So the setting lists the drops that its GRANT had seen, and any other makes it void, unless the present routine
-// continues one for which it was given.
+// continues one for which it was given. It is also void while a concurrently created routine stands over that one.
 
 func (g grant) isOnStoredRoutine() bool { return g.Routine != "" && !g.isOnBuiltInProcedure() }
 
@@ -65,7 +65,10 @@ func decodeRoutineGrant(held *grant, value []byte) routineGrant {
 }
 
 func (g routineGrant) isVoid(catalog *schema.Catalog) bool {
-	return !slices.Contains(g.origins, catalog.GetRoutineOrigin(g.Database, g.getRoutineKind(), g.Routine)) &&
+	if slices.Contains(g.origins, catalog.GetRoutineOrigin(g.Database, g.getRoutineKind(), g.Routine)) {
+		return false
+	}
+	return catalog.HidesRoutine(g.Database, g.getRoutineKind(), g.Routine, g.origins) ||
 		slices.ContainsFunc(catalog.ListDroppedRoutines(g.Database, g.getRoutineKind(), g.Routine, false), func(id schema.ID) bool { return !slices.Contains(g.seenDrops, id) })
 }
 

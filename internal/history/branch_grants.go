@@ -1,0 +1,85 @@
+package history
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
+
+	"meshdb/internal/model/lexer"
+	"meshdb/internal/model/schema"
+)
+
+// GrantCoverage tells whether a privilege on one object of a node applies to what a branch has under its name.
+type GrantCoverage struct {
+	Node, Branch *schema.Catalog
+	// HasPrivilege answers for the node, and takes an empty table for the whole database.
+	HasPrivilege func(database, table string) bool
+}
+
+// CoversTable takes a table or view. It is false for one that the node has replaced, or has renamed unless HasPrivilege accepts its present name.
+func (c GrantCoverage) CoversTable(databaseName, name string) bool {
+	database := c.Branch.GetDatabase(databaseName)
+	if database != nil && database.GetObject(schema.ObjectView, name) != nil {
+		return c.coversDefinition(database, database.GetObject(schema.ObjectView, name), map[*schema.StoredObject]bool{})
+	}
+	for _, table := range c.Branch.Tables { // the past and the conflicts of a dropped table have its last name
+		if strings.EqualFold(table.Name, name) && strings.EqualFold(table.DatabaseName, databaseName) &&
+			(table.Drop == nil || database == nil || database.GetTable(name) == nil) && !c.coversStoredTable(table) {
+			return false
+		}
+	}
+	return true
+}
+
+func (c GrantCoverage) coversStoredTable(table *schema.Table) bool {
+	present := c.Node.Tables[table.ID]
+	if present == nil {
+		return true
+	}
+	name := getGrantedName(c.Node, present)
+	return strings.EqualFold(present.DatabaseName, table.DatabaseName) && strings.EqualFold(name, table.Name) || c.HasPrivilege(present.DatabaseName, name)
+}
+
+// coversDefinition is false if the node has replaced object or anything that it uses. Each identifier in its text counts as a use.
+func (c GrantCoverage) coversDefinition(owner *schema.Database, object *schema.StoredObject, isVisited map[*schema.StoredObject]bool) bool {
+	if isVisited[object] {
+		return true
+	} else if isVisited[object] = true; c.Node.HasReplacedObject(owner.ID, object) {
+		return false
+	}
+	isNamed := newNameMatcher(object)
+	for _, database := range c.Branch.Databases {
+		if database != owner && !isNamed(database.Name) {
+			continue
+		} else if slices.ContainsFunc(database.Tables, func(table *schema.Table) bool {
+			return isNamed(table.Name) && !c.coversStoredTable(table)
+		}) {
+			return false
+		}
+		for _, used := range database.Objects {
+			if used.Kind != schema.ObjectTrigger && isNamed(used.Name) && !c.coversDefinition(database, used, isVisited) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// newNameMatcher returns the test of whether the text of object can have an identifier.
+func newNameMatcher(object *schema.StoredObject) func(name string) bool {
+	identifiers, text := map[string]bool{}, strings.ToLower(object.Statement)
+	if strings.Contains(text, "//") { // such a comment of formats 1 and 2 can hold a quote, so tokens would be wrong
+		return func(name string) bool {
+			return strings.Contains(text, strings.ToLower(name)) || strings.ContainsAny(name, "`\"")
+		}
+	}
+	for token := range lexer.ScanTokens(text, sql.NewSqlModeFromString(object.SQLMode).ParserOptions()) {
+		if token.Kind == lexer.Word || token.Kind == lexer.QuotedName {
+			identifier := lexer.UnquoteName(token.Text)
+			databaseName, _, _ := strings.Cut(identifier, "@")
+			identifiers[identifier], identifiers[databaseName] = true, true
+		}
+	}
+	return func(name string) bool { return identifiers[strings.ToLower(name)] }
+}
