@@ -79,7 +79,7 @@ func (w *unmergedWork) listMissingWrittenObjects(commits []commit.Commit, target
 	return missing, nil
 }
 
-// checkWrittenObjectsExist refuses commits that write an object which addMissingObjects could not add to target, such as a table with a trigger, or any in a store that a repair has rebuilt.
+// checkWrittenObjectsExist refuses commits that write an object which addMissingObjects could not add to target, as in a store that a repair has rebuilt.
 func (w *unmergedWork) checkWrittenObjectsExist(commits []commit.Commit, target *schema.Catalog) error {
 	if len(w.state.ForeignMerges) == 0 {
 		return nil

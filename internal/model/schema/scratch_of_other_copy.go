@@ -1,7 +1,9 @@
 package schema
 
 import (
+	"regexp"
 	"slices"
+	"strings"
 
 	"meshdb/internal/model/commit"
 )
@@ -13,31 +15,93 @@ import (
 // they refer to, or for which isWritten is true. A column of zero stands for the table. c is the catalog of the branch's node.
 func (c *Catalog) RecreateOmittedObjects(branch *Catalog, changes, merged []Change, isWritten func(commit.TableID, commit.ColumnID) bool) []Change {
 	var omitted, needed []Change
+	var neededIDs []ID
 	for _, creation := range merged {
-		if c.LacksCreatedObject(&creation) && !endsDropped(&creation, merged) && !branch.hasTriggersOn(&creation) {
+		if c.LacksCreatedObject(&creation) && !endsDropped(&creation, merged) {
 			omitted = append(omitted, describeWithDependents(&creation, merged))
+		} else if c.lacksStoredObject(&creation) && branch.hasLiveStoredObject(&creation) {
+			omitted = append(omitted, creation)
 		}
 	}
 	var recreated []Change
 	for {
-		index := slices.IndexFunc(omitted, func(object Change) bool {
-			return isWritten(object.Table, object.Column) || slices.ContainsFunc(slices.Concat(recreated, changes), func(change Change) bool { return change.needsContainer(&object) })
+		all, previousCount := slices.Concat(recreated, changes), len(omitted)
+		omitted = slices.DeleteFunc(omitted, func(object Change) bool {
+			isNeeded := object.NewObject == nil && isWritten(object.Table, object.Column) ||
+				slices.ContainsFunc(all, func(change Change) bool { return c.needsObject(branch, &change, &object) })
+			if isNeeded && object.NewObject != nil {
+				neededIDs = append(neededIDs, object.NewObject.ID)
+			} else if isNeeded {
+				needed = append(needed, object)
+			}
+			return isNeeded
 		})
-		if index < 0 {
-			return append(recreated, changes...)
+		if len(omitted) == previousCount {
+			return all
 		}
-		needed = append(needed, omitted[index])
-		omitted = slices.Delete(omitted, index, index+1)
 		net := netChanges{target: c.state, branch: branch.state}
-		net.addChangesOf(needed, merged)
+		net.addChangesOf(needed, neededIDs, merged)
 		recreated = net.changes
 	}
 }
 
-// hasTriggersOn reports whether creation makes a table that has a trigger in c. The other copy has dropped that too, so the table must not return without it.
-func (c *Catalog) hasTriggersOn(creation *Change) bool {
-	table := c.Tables[creation.Table]
-	return creation.Column == 0 && table != nil && len(c.listTriggerIDs(table)) > 0
+// lacksStoredObject reports whether change creates a view, trigger or routine that c has never had.
+func (c *Catalog) lacksStoredObject(change *Change) bool {
+	return change.NewObject != nil && findMember(c.state.databases[change.Database].objects, change.NewObject.ID) == nil
+}
+
+// hasLiveStoredObject reports whether change creates a view, trigger or routine that c has, and has not dropped.
+func (c *Catalog) hasLiveStoredObject(change *Change) bool {
+	return change.NewObject != nil && !c.lacksStoredObject(change) && !findMember(c.state.databases[change.Database].objects, change.NewObject.ID).isDropped
+}
+
+// needsObject reports whether change needs object, a result of describeWithDependents or the creation of a stored object. A table needs its triggers.
+func (c *Catalog) needsObject(branch *Catalog, change, object *Change) bool {
+	switch {
+	case object.NewObject != nil && object.NewObject.Kind == ObjectTrigger:
+		table := branch.Tables[change.Table]
+		return change.Kind == KindCreateTable && table != nil && slices.Contains(branch.listTriggerIDs(table), object.NewObject.ID)
+	case object.NewObject == nil && change.needsContainer(object):
+		return true
+	case !branch.hasLiveStoredObject(change):
+		return false
+	case object.Column == 0 && object.Table != 0 && change.TriggerTable == object.Table:
+		return true
+	}
+	names := c.listMissingNames(branch, object)
+	return len(names) > 0 && !slices.ContainsFunc(names, func(name string) bool { return !containsName(change.NewObject.Statement, name) })
+}
+
+// listMissingNames returns the names by which the text of a stored object refers to object on branch: for a column, also that of its table.
+// It returns nil if they mean another object in c.
+func (c *Catalog) listMissingNames(branch *Catalog, object *Change) []string {
+	isTaken := func(databaseID ID, kind ObjectKind, name string) bool {
+		return slices.ContainsFunc(c.Databases, func(database *Database) bool {
+			return database.ID == databaseID && (database.GetObject(kind, name) != nil || kind == ObjectView && database.GetTable(name) != nil)
+		})
+	}
+	table := branch.Tables[object.Table]
+	switch {
+	case object.NewObject != nil && !isTaken(object.Database, object.NewObject.Kind, object.NewObject.Name):
+		return []string{object.NewObject.Name}
+	case table == nil || table.Drop != nil:
+		return nil
+	case object.Column == 0 && !isTaken(table.DatabaseID, ObjectView, table.Name):
+		return []string{table.Name}
+	}
+	for _, column := range table.Columns {
+		if target := c.Tables[table.ID]; column.ID == object.Column && target != nil && target.GetColumn(column.Name) == nil {
+			return []string{table.Name, column.Name}
+		}
+	}
+	return nil
+}
+
+// containsName reports whether text has name as a whole word, also in a string, which a procedure can prepare.
+func containsName(text, name string) bool {
+	const boundary = `[^\pL\pN_$]`
+	quotes := strings.NewReplacer("`", " ", `"`, " ")
+	return regexp.MustCompile("(?i)" + boundary + strings.ReplaceAll(regexp.QuoteMeta(quotes.Replace(name)), " ", " +") + boundary).MatchString(quotes.Replace(text) + " ")
 }
 
 // LacksCreatedObject reports whether change creates a database, table or column that c has never had.
@@ -79,12 +143,12 @@ func (c *Change) needsContainer(object *Change) bool {
 	return c.refersToContainer(object)
 }
 
-// addChangesOf adds, in their order, the changes in merged that made objects, which are results of describeWithDependents.
-func (n *netChanges) addChangesOf(objects, merged []Change) {
+// addChangesOf adds, in their order, the changes in merged that made objects, which are results of describeWithDependents, and the stored objects storedIDs.
+func (n *netChanges) addChangesOf(objects []Change, storedIDs []ID, merged []Change) {
 	for _, change := range merged {
 		switch {
 		case slices.ContainsFunc(objects, func(object Change) bool { return change.dropsOrRestores(&object) }) || n.target.applied[change.ID]:
-		case slices.ContainsFunc(objects, func(object Change) bool { return change.isVoidedBy(&object) }):
+		case slices.ContainsFunc(objects, func(object Change) bool { return change.isVoidedBy(&object) }) || change.NewObject != nil && slices.Contains(storedIDs, change.NewObject.ID):
 			n.changes = append(n.changes, change)
 		case change.NewIndex != nil && slices.ContainsFunc(objects, func(object Change) bool { return slices.Contains(object.Dependents, change.NewIndex.ID) }):
 			n.restoreWholeIndex(change)
