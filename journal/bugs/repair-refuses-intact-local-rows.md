@@ -8,10 +8,11 @@
 
 **Rejected.** The largest sequence number alone: a compaction resets numbers to zero, so the outdated row of an obsolete log file would pass for a later one. Beside such a table, the row must also be in a later file.
 
-**Cost.** These remain uncertain if the damage covers their keys: a row without a sequence number (ingested, or compacted to the last level), a table that no manifest lists, and a table beside a rolled-back log,
+**Cost.** These remain uncertain if the damage covers their keys: a row that a compaction to the last level has left without a sequence number, a table that no manifest lists, and a table beside a rolled-back log,
 which assigns numbers again.
 
-**Open.** `repair_refuses_ingested_local_rows.py`. The manifest has the sequence number of an ingested table, but the scan does not yet give it to the entries.
+**Second fix.** The rows of a large transaction were still refused. They now have the sequence number that the manifest gives their ingested table, and a damaged table covers only the keys between its bounds in the manifest.
+For a compacted row within those bounds the refusal is needed: an older file of a higher level can hold a later write, and the readable files are the same with and without one.
 
 **Tests.** `TestRepairRefusesOnlyForATableThatCanBeNewerThanALocalRow`, `TestRepairAfterAnUpgradeRefusesOnlyForADestroyedLocalWrite`, `TestMayReplaceIsFalseOnlyForAProvenLaterEntry`,
-`repair_refuses_intact_local_rows.py` and `repair_refuses_intact_local_rows_after_upgrade.py`.
+`repair_refuses_intact_local_rows.py`, `repair_refuses_ingested_local_rows.py` and `repair_refuses_intact_local_rows_after_upgrade.py`.

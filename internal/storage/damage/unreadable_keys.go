@@ -11,9 +11,9 @@ import (
 // KeyInterval has the keys above After, through Last. A nil Last is unbounded.
 type KeyInterval struct {
 	After, Last []byte
-	// fileNumber and sequences describe the damaged table. sequences is nil if no manifest has it.
+	// fileNumber is that of the damaged table, and tables has each that a manifest lists.
 	fileNumber uint64
-	sequences  *sequenceRange
+	tables     map[uint64]tableRange
 }
 
 func (i KeyInterval) overlaps(first, last []byte) bool {
@@ -21,12 +21,15 @@ func (i KeyInterval) overlaps(first, last []byte) bool {
 }
 
 // EntryPosition has the highest sequence number among readable entries of one key, and the highest file number among those that have one.
-type EntryPosition struct{ SequenceNumber, fileNumber uint64 }
+// unnumberedFileNumber is the highest among the others.
+type EntryPosition struct{ SequenceNumber, fileNumber, unnumberedFileNumber uint64 }
 
 // Add includes an entry of Directory.ScanEntries.
 func (p *EntryPosition) Add(entry Entry) {
 	if entry.SequenceNumber > 0 {
 		p.SequenceNumber, p.fileNumber = max(p.SequenceNumber, entry.SequenceNumber), max(p.fileNumber, parseFileNumber(entry.FileName))
+	} else if IsTable(entry.FileName) {
+		p.unnumberedFileNumber = max(p.unnumberedFileNumber, parseFileNumber(entry.FileName))
 	}
 }
 
@@ -37,10 +40,17 @@ func parseFileNumber(name string) uint64 {
 	return number
 }
 
-// precedes reports whether each entry of the damaged table is older than position. A compaction can reset sequence numbers to zero, and an
+// precedes reports whether each entry of the damaged table for key is older than position. A compaction can reset sequence numbers to zero, and an
 // obsolete file can outlive it. Such a table therefore precedes only the entries of later files.
-func (i KeyInterval) precedes(position EntryPosition) bool {
-	return i.sequences != nil && i.sequences.largest < position.SequenceNumber && (i.sequences.smallest > 0 || i.fileNumber < position.fileNumber)
+func (i KeyInterval) precedes(key []byte, position EntryPosition) bool {
+	damaged, isListed := i.tables[i.fileNumber]
+	isOlderThan := func(sequenceNumber, fileNumber uint64) bool {
+		return damaged.largest < sequenceNumber && (damaged.smallest > 0 || i.fileNumber < fileNumber)
+	}
+	// The manifest has the one sequence number of an ingested table's entries.
+	ingested := i.tables[position.unnumberedFileNumber]
+	return isListed && (damaged.excludesKey(key) || isOlderThan(position.SequenceNumber, position.fileNumber) ||
+		ingested.smallest == ingested.largest && isOlderThan(ingested.smallest, position.unnumberedFileNumber))
 }
 
 // UnreadableKeys encloses the keys of the entries that ScanEntries cannot read in tables.
@@ -53,7 +63,9 @@ func (u UnreadableKeys) Overlaps(first, last []byte) bool {
 
 // MayReplace reports whether key can have an unreadable entry that is newer than position.
 func (u UnreadableKeys) MayReplace(key []byte, position EntryPosition) bool {
-	return slices.ContainsFunc(u, func(interval KeyInterval) bool { return interval.overlaps(key, key) && !interval.precedes(position) })
+	return slices.ContainsFunc(u, func(interval KeyInterval) bool {
+		return interval.overlaps(key, key) && !interval.precedes(key, position)
+	})
 }
 
 // FindUnreadableKeys needs no manifest. Only findings tell it of a missing table.
@@ -66,10 +78,7 @@ func (d Directory) FindUnreadableKeys(ctx context.Context, findings []Finding) (
 	}
 	addIntervals := func(name string, intervals ...KeyInterval) {
 		for _, interval := range intervals {
-			interval.fileNumber = parseFileNumber(name)
-			if sequences, isKnown := ranges[interval.fileNumber]; isKnown {
-				interval.sequences = &sequences
-			}
+			interval.fileNumber, interval.tables = parseFileNumber(name), ranges
 			unreadable = append(unreadable, interval)
 		}
 	}
