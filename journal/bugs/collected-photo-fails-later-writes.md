@@ -11,6 +11,7 @@ or answers that it needs none, which ends the wait.
 
 **Cost.** One scan of the server's references. A write that begins during that scan can still fail once.
 
-**Open.** `partly_collected_photo_fails_later_writes.py`. A pin has one state for all servers, so the answer of the remaining holder replaces that of the server which needs none.
+**Second fix.** Above one replica, the writes still failed while only some servers had collected the photo: a pin has one state for all servers. A wait that has lasted 0.6 s now offers the value to each server that neither holds nor needs it,
+and counts one that still answers so. That offer names all commits of the node, not only its own, or a server that lacks another member's photo and its commit would count. It costs that server one scan for each such wait, which must end within the timeout.
 
-**Tests.** `TestWaitForValueHoldersEndsForACollectedValue`, `TestWaitForValueHoldersSuppliesALostValueAgain` and `collected_awaited_photo_fails_later_writes.py`.
+**Tests.** `TestWaitForValueHoldersEndsForACollectedValue`, `TestWaitForValueHoldersSuppliesALostValueAgain`, `collected_awaited_photo_fails_later_writes.py` and `partly_collected_photo_fails_later_writes.py`.

@@ -89,6 +89,8 @@ func (r valueReplica) IsRevoked(member string) bool {
 
 func (r valueReplica) ListOwnTips() []causal.Dot { return r.listOwnTips() }
 
+func (r valueReplica) ListTips() []causal.Dot { return slices.Clone(r.store.GetGraph().GetVector()) }
+
 func (r valueReplica) FindWriter(dot causal.Dot) (member string, isApplied bool) {
 	record, _ := r.store.GetGraph().GetRecord(dot.Epoch)
 	return record.Node, record.Last >= dot.Sequence

@@ -47,6 +47,8 @@ type Replica interface {
 	EvictValues(ctx context.Context, keys []valuestore.Key) (valuestore.Totals, error)
 	// ListOwnTips returns the last commits that this member wrote.
 	ListOwnTips() []causal.Dot
+	// ListTips returns the last commits of all members that this node holds.
+	ListTips() []causal.Dot
 	// FindWriter returns the member that wrote a commit, and whether that is applied. It can be called under Exchange.mutex.
 	FindWriter(dot causal.Dot) (member string, isApplied bool)
 	// WaitForCommits returns once the latest view includes dots.

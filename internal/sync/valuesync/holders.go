@@ -59,11 +59,23 @@ func (e *Exchange) findHolders(ctx context.Context, kind replication.ValueQueryK
 // WaitForHolders returns once serverCount other servers hold each of keys durably, according to the connected servers.
 //
 // A confirmed value that no server holds is lost or collected. It is offered again, and no longer awaited if a server that has this node's
-// commits answers that nothing references it.
+// commits answers that nothing references it. While only some servers have collected it, each of those counts as a holder.
 func (e *Exchange) WaitForHolders(ctx context.Context, keys []valuestore.Key, serverCount int) error {
-	isWithdrawn := map[valuestore.Key]bool{}
+	var search sync.WaitGroup
+	defer search.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	isWithdrawn, hasSearched := map[valuestore.Key]bool{}, false
+	collectors := map[valuestore.Key][]string{} // under e.mutex
 	for interval := minHolderQueryInterval; len(keys) > 0; interval = min(2*interval, maxHolderQueryInterval) {
 		holders := e.findHolders(ctx, replication.QueryHolders, keys)
+		e.mutex.Lock()
+		for key, names := range holders {
+			if len(names) > 0 && len(collectors[key]) > 0 {
+				holders[key] = slices.Compact(slices.Sorted(slices.Values(slices.Concat(names, collectors[key]))))
+			}
+		}
+		e.mutex.Unlock()
 		var outdated []valuestore.Pin
 		keys = slices.DeleteFunc(slices.Clone(keys), func(key valuestore.Key) bool {
 			names, isAnswered := holders[key]
@@ -76,6 +88,11 @@ func (e *Exchange) WaitForHolders(ctx context.Context, keys []valuestore.Key, se
 			}
 			return pin.State == valuestore.PinUnneeded && isWithdrawn[key]
 		})
+		if interval == maxHolderQueryInterval && !hasSearched { // by now, a server has usually noticed a new value
+			hasSearched = true
+			partlyHeld := slices.DeleteFunc(slices.Clone(keys), func(key valuestore.Key) bool { return len(holders[key]) == 0 })
+			search.Go(func() { e.findCollectors(ctx, partlyHeld, collectors) })
+		}
 		e.confirmationMutex.Lock()
 		err := e.values.WithdrawAnswers(outdated...)
 		if e.confirmationMutex.Unlock(); err != nil {
@@ -86,6 +103,29 @@ func (e *Exchange) WaitForHolders(ctx context.Context, keys []valuestore.Key, se
 		}
 	}
 	return nil
+}
+
+// findCollectors adds to collectors, under the mutex, each server that has all of this node's commits, and neither holds nor references one of keys.
+// Only an unconfirmed offer makes a server scan its references. A server that fails to answer is not added.
+func (e *Exchange) findCollectors(ctx context.Context, keys []valuestore.Key, collectors map[valuestore.Key][]string) {
+	e.queryServers(ctx, func(ctx context.Context, link *Link) {
+		var unknown []valuestore.Pin
+		_ = link.queryKeys(ctx, replication.QueryHolders, keys, func(key valuestore.Key, state replication.ValueState) {
+			if !state.IsHeld && !state.IsNeeded {
+				unknown = append(unknown, valuestore.Pin{Key: key, State: valuestore.PinUnconfirmed})
+			}
+		})
+		for batch := range slices.Chunk(unknown, replication.MaxQueriedValueCount) {
+			states, _ := link.sendQuery(ctx, e.newOffer(batch, e.replica.ListTips()))
+			e.mutex.Lock()
+			for index, state := range states {
+				if !state.IsHeld && !state.IsNeeded {
+					collectors[batch[index].Key] = append(collectors[batch[index].Key], link.peer.Name)
+				}
+			}
+			e.mutex.Unlock()
+		}
+	})
 }
 
 // Eviction is the result of EvictValues.

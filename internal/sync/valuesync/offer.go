@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"slices"
 
+	"meshdb/internal/model/causal"
 	"meshdb/internal/storage/valuestore"
 	"meshdb/internal/sync/replication"
 )
@@ -93,8 +94,14 @@ func hasAnswer(pin valuestore.Pin) bool { return pin.State != valuestore.PinUnco
 
 // offerPins sends one offer. All of pins have the same hasAnswer.
 func (l *Link) offerPins(ctx context.Context, pins []valuestore.Pin) error {
-	e := l.exchange
-	query := &replication.ValueQuery{Kind: replication.QueryOfferUnconfirmed, After: e.replica.ListOwnTips()}
+	states, err := l.sendQuery(ctx, l.exchange.newOffer(pins, l.exchange.replica.ListOwnTips()))
+	l.recordAnswers(pins[:len(states)], states)
+	return err
+}
+
+// newOffer returns an offer that a server answers once it holds the commits after.
+func (e *Exchange) newOffer(pins []valuestore.Pin, after []causal.Dot) *replication.ValueQuery {
+	query := &replication.ValueQuery{Kind: replication.QueryOfferUnconfirmed, After: after}
 	for _, pin := range pins {
 		if query.Keys = append(query.Keys, pin.Key); hasAnswer(pin) {
 			query.Kind = replication.QueryOffer
@@ -103,9 +110,7 @@ func (l *Link) offerPins(ctx context.Context, pins []valuestore.Pin) error {
 			query.Proofs = append(query.Proofs, computeProof(e.self.Name, content))
 		}
 	}
-	states, err := l.sendQuery(ctx, query)
-	l.recordAnswers(pins[:len(states)], states)
-	return err
+	return query
 }
 
 // recordAnswers takes a server's states of offered pins, except those that a ValueArrival has overtaken. A withdrawn pin is offered again.
