@@ -67,6 +67,8 @@ func (b *detailBuilder) describeSeparatedInserts() {
 	tags, reason := b.row.ListUndeletedTags(), "the row was deleted while one of its inserts became a row of its own, which is not deleted"
 	if b.isVacated = b.row.IsVacated(); b.isVacated {
 		tags, reason = b.row.GetSeparatedTags(), "each insert of the row was separated or discarded, and these changes did not go with it"
+	} else if !b.row.IsDeleted() {
+		reason = "a withheld deletion meant an insert that has become a row of its own, which is not deleted"
 	}
 	for _, tag := range tags {
 		b.Cause, b.Reason = causeConcurrentInserts, reason

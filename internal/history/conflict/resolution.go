@@ -49,6 +49,8 @@ type resolution struct {
 	baseAncestors map[causal.Dot]*causal.CommitSet
 	// shownCopies holds the results of changeset.FindShownCopies.
 	shownCopies map[*schema.Table]map[uint32][]merge.RowID
+	// shownIdentities holds the results of listShownIdentities.
+	shownIdentities map[*schema.Table]map[uint32]bool
 	// arrivals is nil until it is needed.
 	arrivals *retentionclock.ArrivalOrder
 	// keptRows lists the rows in whose favour a conflict was resolved; see merge.Draft.Affirm.

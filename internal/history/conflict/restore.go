@@ -39,8 +39,8 @@ func (r restorer) RestoreRow(deleted *cascade.DeletedRow) ([]*merge.Row, error) 
 			return nil, err
 		}
 	}
-	if row.stored.IsRevertedCopy() && row.selectDraft().GetRow().IsShown() {
-		row.selectDraft().ContestReturnedOriginal()
+	if err := r.contestRestoredCopy(row, deleted.Tombstone.ListMoveSources()); err != nil {
+		return nil, err
 	}
 	restored := row.selectDraft().GetRecord().SelectRow(row.id.Generation) // without its strays
 	if deleted.Tombstone.HasIndistinctInserts() {

@@ -76,6 +76,8 @@ type Restoration struct {
 	references map[*schema.Table][]*schema.ForeignKey
 	children   map[*schema.ForeignKey]*childIndex
 	parents    map[*schema.ForeignKey]*parentIndex
+	// deletedCopies holds the results of indexDeletedCopies.
+	deletedCopies map[*schema.Table]map[uint32][]merge.RowID
 }
 
 type rowID struct {
@@ -113,13 +115,15 @@ type removedParent struct {
 	tombstone *merge.Tombstone
 	// edits holds the versions that survived the deletion.
 	edits []merge.Version
+	// isCopy is true if the fields other than Parent describe a deleted copy of the returning row; see visitChildrenOfCopies.
+	isCopy bool
 }
 
 // NewRestoration returns a restoration without rows.
 func NewRestoration(source Source, visitor Visitor) *Restoration {
 	return &Restoration{
 		source: source, visitor: visitor, restored: map[rowID]*Parent{}, undoneCauses: map[rowID][]causal.Dot{}, displaced: map[rowID]bool{},
-		repointings: map[rowID][]func() error{}, restoredKeys: map[tableKey]bool{},
+		repointings: map[rowID][]func() error{}, restoredKeys: map[tableKey]bool{}, deletedCopies: map[*schema.Table]map[uint32][]merge.RowID{},
 		references: map[*schema.Table][]*schema.ForeignKey{}, children: map[*schema.ForeignKey]*childIndex{}, parents: map[*schema.ForeignKey]*parentIndex{},
 	}
 }
@@ -205,7 +209,8 @@ func (r *Restoration) restoreRow(table *schema.Table, id merge.RowID, isMissingP
 	if err != nil {
 		return err
 	}
-	return r.visitChildren(table, &removedParent{restored, last.ListIdentities(), append(contents, lastValues), &row.Tombstone, stored.Versions})
+	parent := &removedParent{Parent: restored, identities: last.ListIdentities(), contents: append(contents, lastValues), tombstone: &row.Tombstone, edits: stored.Versions}
+	return cmp.Or(r.visitChildren(table, parent), r.visitChildrenOfCopies(row, restored))
 }
 
 // listReferences returns the foreign keys by which a deletion from table can have reached other rows.
@@ -233,7 +238,7 @@ func (r *Restoration) visitChildren(table *schema.Table, parent *removedParent) 
 		found, err := r.indexChildren(key)
 		for _, cause := range parent.tombstone.Causes {
 			for _, child := range found.findChildren(key, cause, parent) {
-				r.visitChild(key, child, cause, parent, order == deletedWithKey)
+				r.visitChild(key, child, cause, parent, order == deletedWithKey && !parent.isCopy)
 			}
 		}
 		if err := cmp.Or(err, r.checkChildrenKnown(key, parent, found)); err != nil {
@@ -303,14 +308,19 @@ func (r *Restoration) undoDeletions(table *schema.Table, id merge.RowID) error {
 	return r.visitor.UndoDeletions(row, causes)
 }
 
+// describeAsParent returns what the children of the row knew of it when it was deleted.
+func (d *DeletedRow) describeAsParent() (*removedParent, error) {
+	last := d.Tombstone.GetLastRow(d.Record.SelectRow(d.ID.Generation))
+	values, err := new(merge.Projection).GetHiddenValues(d.Table, last.BirthKey, last)
+	return &removedParent{identities: last.ListIdentities(), contents: [][]value.Value{values}, tombstone: &d.Tombstone}, err
+}
+
 // hasRemovedChildren reports whether cause can have removed a child with row.
 func (r *Restoration) hasRemovedChildren(row *DeletedRow, cause causal.Dot) (bool, error) {
-	last := row.Tombstone.GetLastRow(row.Record.SelectRow(row.ID.Generation))
-	values, err := new(merge.Projection).GetHiddenValues(row.Table, last.BirthKey, last)
+	parent, err := row.describeAsParent()
 	if err != nil {
 		return false, err
 	}
-	parent := &removedParent{identities: last.ListIdentities(), contents: [][]value.Value{values}}
 	for _, key := range r.listReferences(row.Table) {
 		found, err := r.indexChildren(key)
 		if err != nil || found.mayHaveCollectedChild(cause, parent) || len(found.findChildren(key, cause, parent)) > 0 {

@@ -238,9 +238,7 @@ func (d *Draft) AcceptSeparations() {
 	d.beginStep()
 	before := Row{Versions: d.row.Versions}
 	undeleted := before.ListUndeletedTags()
-	for _, deletion := range d.row.removeVersions(func(version *Version) bool {
-		return !isColumn(version.Column) && version.isEffectiveDeletion() && !version.HasFlag(FlagRowless) && before.ListTagsOf(version).Intersects(undeleted)
-	}) {
+	for _, deletion := range d.row.removeVersions(func(version *Version) bool { return before.listTagsDeletedBy(version).Intersects(undeleted) }) {
 		remaining := slices.DeleteFunc(before.ListTagsOf(&deletion), func(tag Tag) bool { return slices.Contains(undeleted, tag) })
 		d.rewrite(deletion.WithTags(remaining), deletion.Priority)
 	}

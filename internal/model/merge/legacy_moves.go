@@ -168,6 +168,11 @@ func (r *Row) hasDeletedArrival() bool {
 	})
 }
 
+// ListMoveSources returns the names that the deleted row had under its previous keys, if it is an arrival.
+func (t *Tombstone) ListMoveSources() []uint32 {
+	return (&Row{Versions: t.inserts}).ReadMoves().ListSources()
+}
+
 // addCausesBeforeReturn adds the deletions that removed row under the generation that it had before a move and its revert.
 func (t *Tombstone) addCausesBeforeReturn(row *Row) {
 	moves := row.ReadMoves()

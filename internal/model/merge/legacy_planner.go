@@ -174,9 +174,9 @@ func isMoveOfEarlierRow(record legacymove.Record, generation uint32) bool {
 	return destination != nil && movedGeneration < generation
 }
 
-// revertSettledMoves gives each presence version the record that it had before Draft.settleMoves in target, which reopens their conflict.
+// revertSettledMoves gives each presence version the record that it had before target settled the moves or deleted the row, which reopens their conflict.
 func (p *Planner) revertSettledMoves(target *RevertTarget) {
-	if target.Kind == commit.KindWrite || !target.Superseded.HasCompetingMoves() && target.Written.ReadMoves() == nil {
+	if !target.Superseded.HasCompetingMoves() && (target.Kind == commit.KindWrite || target.Written.ReadMoves() == nil) {
 		return
 	}
 	p.editRecord(func(record *Record) {

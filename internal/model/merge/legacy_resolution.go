@@ -100,15 +100,16 @@ func (d *Draft) resumeGeneration(generation uint32) {
 	}
 }
 
-// listContestedMoves returns an unstamped deletion with the record of each move that operation supersedes, and whose row is suppressed.
-// Without those, deleting the key's present row would show the moved one. Without their origins, a row that the same commit inserts
-// under the new key would pass for the moved one.
-func (d *Draft) listContestedMoves(operation *commit.Operation) (contested []Version) {
+// listContestedMoves returns an unstamped deletion with the record of each move that operation supersedes, if its row is suppressed, or is an earlier
+// one and deletion has another record. Without those, deleting the key's present row would show the moved one, or end the conflict of its moves.
+// Without their origins, a row that the same commit inserts under the new key would pass for the moved one.
+func (d *Draft) listContestedMoves(operation *commit.Operation, deletion *Version) (contested []Version) {
 	moves := d.row.ReadMoves()
 	for index, move := range moves {
 		version := &d.row.Versions[index]
-		if slices.Contains(operation.Supersedes, version.GetReference()) &&
-			slices.ContainsFunc(moves, func(removal legacymove.Version) bool { return moves[index : index+1].IsSuppressing(&removal) }) {
+		competesForEarlierRow := isMoveOfEarlierRow(move.Record, d.generation) && !slices.Equal(move.Record, legacymove.ReadRecord(deletion.Value))
+		if slices.Contains(operation.Supersedes, version.GetReference()) && (competesForEarlierRow ||
+			slices.ContainsFunc(moves, func(removal legacymove.Version) bool { return moves[index : index+1].IsSuppressing(&removal) })) {
 			presence := presenceValue{move: move.Record, flags: flagDeleted, spelling: getSpelling(version.Value)}
 			marks := commit.NewMarks(version.getMarks().SelectSubject(legacymove.DepartureSubject))
 			contested = append(contested, Version{Value: presence.encode(), Annotation: commit.Annotation{Marks: marks, Origin: version.GetOrigin()}})

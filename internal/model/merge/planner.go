@@ -170,7 +170,11 @@ func (p *Planner) removeContent() {
 func (p *Planner) withholdDeletion(deletion Version) {
 	pending := p.newPresence(presenceValue{flags: flagDeleted, spelling: getSpelling(p.row.Versions[0].Value)}, p.generation)
 	pending.Origin = deletion.GetOrigin()
-	p.writePresenceVersion(pending.withMoveOf(&deletion))
+	pending = pending.withMoveOf(&deletion)
+	if tags := deletion.ListStoredTags(); tags != nil && deletion.Generation == p.generation { // see ListUndeletedTags
+		pending = pending.WithTags(tags)
+	}
+	p.writePresenceVersion(pending)
 	p.getOutcome().IsWithheld = true
 }
 
@@ -195,8 +199,10 @@ func (p *Planner) writePresenceVersion(version Version) {
 	}
 }
 
+// recordKeyClaim selects the version that Row.GetKeyRank would: the first key version, or else the highest insert.
 func (p *Planner) recordKeyClaim(version *Version) {
-	if claim := &p.getOutcome().KeyClaim; claim.Value == nil || claim.Column < version.Column {
+	claim := &p.getOutcome().KeyClaim
+	if claim.Value == nil || claim.Column < version.Column || !isColumn(claim.Column) && CompareKeyRanks(version, claim) < 0 {
 		*claim = *version
 	}
 }

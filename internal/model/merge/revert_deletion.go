@@ -77,6 +77,9 @@ func (p *Planner) deleteRow(target *rowEffect, undone []Version) {
 			}
 		}
 		for _, deletion := range undone {
+			if deletion.Dot.IsZero() && deletion.ListStoredTags() != nil { // it means only the reverted inserts
+				deletion = deletion.WithTags(target.Written.GetTags())
+			}
 			p.withholdDeletion(deletion)
 		}
 		return

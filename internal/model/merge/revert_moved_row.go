@@ -148,7 +148,11 @@ func (p *Planner) returnMovedRow(target *rowEffect) error {
 		return ErrContentCollected
 	} else if deletions := p.listOriginalDeletions(); p.hasValues(&removed) && removed.findLiveVersion() != nil {
 		target.isReturned = true
+		// The return can write the surviving values of other commits again. Such a copy is not target's, even if that repeated the same value.
 		getRelation := p.getRelation
+		others := slices.DeleteFunc(slices.Clone(p.row.Versions), func(version Version) bool {
+			return !isColumn(version.Column) || version.Column == commit.KeyColumn || p.isExpected(&version)
+		})
 		p.getRelation = func(*Version) relation { return relationKnown }
 		p.ReleaseRow(func(*Version) bool { return true })
 		for _, version := range removed.GetPresence() {
@@ -163,7 +167,14 @@ func (p *Planner) returnMovedRow(target *rowEffect) error {
 		}
 		p.alignGroupWrites()
 		p.beginStep()
-		p.before.Versions, p.getRelation = append(p.before.Versions[:0], p.row.Versions...), getRelation
+		p.before.Versions = append(p.before.Versions[:0], p.row.Versions...)
+		p.getRelation = func(version *Version) relation {
+			related := getRelation(version)
+			if related == relationExpected && version.isDrafted() && slices.ContainsFunc(others, func(other Version) bool { return version.isCopyOf(&other) }) {
+				return relationKnown
+			}
+			return related
+		}
 	}
 	p.revertEdits(target)
 	return nil

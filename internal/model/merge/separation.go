@@ -129,16 +129,32 @@ func (r *Row) ListReferencesToTag(key *schema.ForeignKey, parent *Row, tag Tag) 
 	})
 }
 
-// ListUndeletedTags returns the separated inserts that the author of a deletion of the row saw. Their rows are not deleted.
+// ListUndeletedTags returns the separated inserts that a deletion of the row, pending or not, meant. Their rows are not deleted.
 func (r *Row) ListUndeletedTags() (undeleted Tags) {
 	for _, tag := range r.GetSeparatedTags() {
-		if slices.ContainsFunc(r.GetPresence(), func(version Version) bool {
-			return version.isEffectiveDeletion() && !version.HasFlag(FlagRowless) && slices.Contains(r.ListTagsOf(&version), tag)
-		}) {
+		if slices.ContainsFunc(r.GetPresence(), func(version Version) bool { return slices.Contains(r.listTagsDeletedBy(&version), tag) }) {
 			undeleted = append(undeleted, tag)
 		}
 	}
 	return undeleted
+}
+
+// listTagsDeletedBy returns the inserts that version deletes, or would delete if it were not pending. A pending deletion has no default tags.
+func (r *Row) listTagsDeletedBy(version *Version) Tags {
+	switch {
+	case isColumn(version.Column) || !version.IsDeletion() || version.HasFlag(FlagRowless):
+		return nil
+	case version.Priority != commit.Pending:
+		return r.ListTagsOf(version)
+	case version.HasFlag(FlagRepeated): // see Draft.repeatState
+		return nil
+	}
+	return version.ListStoredTags()
+}
+
+// isPendingDeletionOfSeparatedRow reports whether version is a pending deletion that meant an insert which has left the row.
+func (r *Row) isPendingDeletionOfSeparatedRow(version *Version) bool {
+	return version.Priority == commit.Pending && r.listTagsDeletedBy(version).Intersects(r.GetSeparatedTags())
 }
 
 // ListLateSharedTags returns the separated inserts for which version is a late shared edit.

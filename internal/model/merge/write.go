@@ -117,12 +117,12 @@ func (d *Draft) replacePresence(operation *commit.Operation) {
 	deletion := d.NewDeletion(d.row.BirthKey)
 	moves := d.row.ReadMoves()
 	for _, version := range d.row.GetPresence() {
-		isOfEarlierRow := version.isAffirmationBefore(d.generation) || d.isPendingDeletionOfEarlierRow(&version)
-		if !isOfEarlierRow && (moves == nil || !moves.IsLastingRemoval(version.readMove())) { // SQL does not show its delete conflict
+		isOfOtherRow := version.isAffirmationBefore(d.generation) || d.isPendingDeletionOfEarlierRow(&version) || d.row.isPendingDeletionOfSeparatedRow(&version)
+		if !isOfOtherRow && (moves == nil || !moves.IsLastingRemoval(version.readMove())) { // SQL does not show its delete conflict
 			operation.Supersedes = append(operation.Supersedes, version.GetReference())
 		}
 	}
-	contested := d.listContestedMoves(operation)
+	contested := d.listContestedMoves(operation, &deletion)
 	d.applyToRow(operation)
 	d.rewrite(deletion, commit.Direct)
 	for _, move := range contested {

@@ -38,12 +38,13 @@ func (g *keyGenerator) generateWrite() (script, computedColumn string) {
 // checkGroups returns each patient, outside any update conflict, whose key nobody has written or accepted together with her drug and dose.
 func (g *keyGenerator) checkGroups(next *event) (losses []intent.Loss) {
 	patients := next.After.findTable("patients")
-	if next.Kind == eventWrite || next.Kind == eventBranchWrite {
-		g.recordMovedDuplicates(next.After)
+	isDecision := next.Kind != eventListing && next.Kind != eventRevert && next.Kind != eventMerge
+	if isDecision {
+		g.recordHiddenDuplicates(next.After)
 	}
 	for _, row := range patients.Rows {
 		shown := [3]int{patients.getNumber(row, "id"), patients.getNumber(row, "drug"), patients.getNumber(row, "dose")}
-		if next.Kind != eventListing && next.Kind != eventRevert && next.Kind != eventMerge {
+		if isDecision {
 			g.writtenRows[shown] = true
 		} else if !g.writtenRows[shown] && !slices.ContainsFunc(next.After.Conflicts, func(open listedConflict) bool {
 			return open.Kind == "update" && open.Table == patients.Name && parseDigits(string(open.Key)) == shown[0]
@@ -54,8 +55,8 @@ func (g *keyGenerator) checkGroups(next *event) (losses []intent.Loss) {
 	return losses
 }
 
-// recordMovedDuplicates adds the hidden duplicates of listed to writtenRows, because a key update writes each row that has the key.
-func (g *keyGenerator) recordMovedDuplicates(listed *listing) {
+// recordHiddenDuplicates adds the hidden duplicates of listed to writtenRows. A key update writes each row that has the key, and a resolution can choose for one.
+func (g *keyGenerator) recordHiddenDuplicates(listed *listing) {
 	for _, open := range listed.observed.Conflicts {
 		if open.IsDuplicateKey && open.Table == "patients" {
 			numbers := map[string]int{}
@@ -70,7 +71,7 @@ func (g *keyGenerator) recordMovedDuplicates(listed *listing) {
 // TestKeyIntentHistories requires that a primary key column follows the rules of groups and of computed values.
 func TestKeyIntentHistories(t *testing.T) {
 	t.Parallel()
-	seeds := []uint64{11000720, 11000723, 11001578, 12003182, 12003216, 12003469, 12005651, 12023736, 12032784, 12040073, 12041717, 12066500, 12068081, 12077972, 31301422}
+	seeds := []uint64{11000720, 11000723, 11001578, 12003182, 12003216, 12003469, 12005651, 12023736, 12032784, 12040073, 12041717, 12066500, 12068081, 12077972, 31301422, 42033233}
 	for seed := range uint64(24) {
 		seeds = append(seeds, seed)
 	}

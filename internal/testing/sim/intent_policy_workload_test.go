@@ -68,7 +68,6 @@ func TestOpenIntentHistoriesStillFail(t *testing.T) {
 		{"policies", 42030240, "lost write"},
 		{"policies", 42048736, "inexact undo"},
 		{"keys", 31103328, "mixed group"},
-		{"keys", 42033233, "mixed group"},
 		{"mixed", 42045632, "lost key update"},
 		{"collisions", 33000075, "displaced edit"},
 		{"collisions", 33002237, "displaced edit"},
@@ -76,7 +75,6 @@ func TestOpenIntentHistoriesStillFail(t *testing.T) {
 		{"collisions", 33002755, "displaced edit"},
 		{"collisions", 33000462, "incomplete separation"},
 		{"collisions", 33001228, "incomplete separation"},
-		{"collisions", 33001783, "inexact undo"},
 	} {
 		t.Run(fmt.Sprint(history.workload, "/seed=", history.seed), func(t *testing.T) {
 			require.Equal(t, []string{history.kind}, surveyHistory(t, history.workload, history.seed, nil).FailureKinds)

@@ -176,6 +176,8 @@ func TestSavedStoreRegressions(t *testing.T) {
 		"merged insert leaves a displaced deletion pending":                 54401,
 		"restored copy of a reverted move is in a conflict":                 55141,
 		"withheld deletion of a collided arrival keeps its children":        55761,
+		"restore of an original holds the children of its deleted copy":     56485,
+		"deleting the next row, and its revert, leave competing moves":      57877,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -192,9 +194,10 @@ func TestConcurrentCommitsKeepEarlierRowsInConflict(t *testing.T) {
 }
 
 // TestSavedStoresOfFormat4 upgrades stores in which the child of a collision is rebuilt before its parent, and ones in which a resolution hides a concurrent insert.
+// In 63184 a revert returns a row beside a value of another commit, and in 68461 a withheld deletion is concurrent with a separation.
 func TestSavedStoresOfFormat4(t *testing.T) {
 	t.Parallel()
-	for _, seed := range []uint64{20007, 20075, 63222, 64310} {
+	for _, seed := range []uint64{20007, 20075, 63222, 64310, 63184, 68461} {
 		requireNoFailure(t, continueSavedHistory(t, filepath.Join(sampleDirectory, "../histories4"), seed, nil))
 	}
 }
@@ -205,12 +208,9 @@ func TestOpenSavedStoresStillFail(t *testing.T) {
 	for seed, kind := range map[uint64]intent.LossKind{
 		30527: intent.LostKeyUpdate, 33589: intent.LostDecision, 34572: intent.LostKeyUpdate, 35760: intent.WrongParent, 35789: intent.InexactUndo,
 		39352: intent.LostWrite, 39471: intent.WrongParent, 50074: intent.UndoneDeletion, 51322: intent.MissingChild, 52918: intent.LostDecision,
-		54778: intent.UndoneDeletion, 55208: intent.LostWrite, 55918: intent.MissingChild, 56485: intent.MissingChild, 57877: intent.UndoneDeletion,
+		54778: intent.UndoneDeletion, 55208: intent.LostWrite, 55918: intent.MissingChild,
 	} {
 		require.Equal(t, []string{string(kind)}, continueSavedHistory(t, filepath.Join(sampleDirectory, "open"), seed, nil).FailureKinds, "seed %d", seed)
-	}
-	for seed, kind := range map[uint64]intent.LossKind{63184: intent.LostWrite, 68461: intent.UndoneDeletion} {
-		require.Equal(t, []string{string(kind)}, continueSavedHistory(t, filepath.Join(sampleDirectory, "../histories4/open"), seed, nil).FailureKinds, "seed %d", seed)
 	}
 }
 

@@ -143,6 +143,7 @@ func (r Row) hasDeleteConflict(table *schema.Table) bool {
 	return slices.ContainsFunc(presence, func(version Version) bool {
 		return IsDeletion(version.Write) != slices.ContainsFunc(presence, func(other Version) bool { return IsEffectiveDeletion(other.Write) }) ||
 			IsEffectiveDeletion(version.Write) && !IsRowless(version.Write) && haveCommonTag(r.listSeenTags(version, tagSubject), r.listSeparatedTags()) ||
+			r.isPendingDeletionOfSeparatedRow(version) ||
 			hasFlag(version.Write, flagDeletesCopy) && version.Writer.Kind != commit.KindResolution &&
 				slices.ContainsFunc(presence, func(other Version) bool { return !hasFlag(other.Write, flagDeletesCopy) })
 	}) || len(r[commit.KeyColumn])+len(r[strayColumn]) > 0 || slices.ContainsFunc(table.Columns, func(column *schema.Column) bool {

@@ -219,7 +219,7 @@ func (b *operationBuilder) repeat(version Version, priority commit.Priority, ori
 }
 
 func (b *operationBuilder) addDelete(isDuplicate bool) {
-	b.supersede(commit.PresenceColumn, func(Version) bool { return true })
+	b.supersede(commit.PresenceColumn, func(version Version) bool { return !b.row.isPendingDeletionOfSeparatedRow(version) })
 	b.supersede(commit.KeyColumn, func(key Version) bool { return slices.Equal(key.Value, b.row[commit.KeyColumn][0].Value) })
 	key := wire.NewReader(b.row.listKeys(b.table, string(b.Key))[0].Value.GetPayload())
 	key.ReadBytes() // its spelling remains, which a hidden duplicate need not share with the shown row

@@ -17,7 +17,7 @@ import (
 
 // The flags of a presence value, and the reserved subjects of marks.
 const (
-	flagTagged, flagDeleted, flagRowless, flagHasKey, flagDeletesCopy, flagAffirmation = 1, 4, 8, 16, 128, 256
+	flagTagged, flagDeleted, flagRowless, flagHasKey, flagRepeated, flagDeletesCopy, flagAffirmation = 1, 4, 8, 16, 64, 128, 256
 
 	tagSubject, contentSubject, sourceSubject = 1<<32 - 9, 1<<32 - 2, 1<<32 - 1
 	restoreSubject, greatestSubject           = 1<<32 - 10, 1<<32 - 11
@@ -224,6 +224,12 @@ func (r Row) listSeparatedTags() (tags []uint32) {
 		tags = append(tags, uint32(marker.Value.GetInteger()))
 	}
 	return tags
+}
+
+// isPendingDeletionOfSeparatedRow reports whether version is a withheld deletion whose marks name an insert that has left r.
+func (r Row) isPendingDeletionOfSeparatedRow(version Version) bool {
+	return IsDeletion(version.Write) && !IsEffectiveDeletion(version.Write) && !IsRowless(version.Write) && !hasFlag(version.Write, flagRepeated) &&
+		haveCommonTag(listIdentities(version, tagSubject), r.listSeparatedTags())
 }
 
 func (r Row) listTags() (tags []uint32) {
