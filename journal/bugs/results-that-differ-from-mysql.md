@@ -29,6 +29,3 @@ and a function still had four digits. Carrying nine through all of them would al
   Following MySQL would drop rows from queries that are right today, as following it for `GREATEST` did.
 - `MATCH` is not sorted in boolean mode, for which MySQL's manual promises no order either, nor in a join whose select list hides the column. `CHARSET(GROUP_CONCAT(x'ff'))` names `utf8mb4`; the bytes are right.
 - A last CSV row "Total" is imported as a row. No rule can refuse it: the export of a table that has such a row is the same file, and must load.
-
-**`t.*` beside `USING`.** Seen while views were fixed: the library's builder expands it in the join's order, with the joined columns first (`qualified_star_puts_using_column_first`). Sorting the built
-projection is too late, because enclosing queries have already taken their columns from it by position. The star has to be expanded before the builder runs, as a view's is. Not built.

@@ -58,6 +58,8 @@ func (b *statementBuilder) buildNode(node sql.Node) sql.Node {
 		if source := b.buildNode(typed.Source); !typing.IsIdentical(source, typed.Source) {
 			node = typed.WithSource(source)
 		}
+	case *plan.JoinNode:
+		node = markLateralJoin(typed)
 	case *plan.SetOp:
 		node = b.buildSetOperation(typed)
 	case *plan.RecursiveCte:

@@ -3,6 +3,7 @@ package binder
 import (
 	"slices"
 
+	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 )
 
@@ -37,4 +38,16 @@ func isLateral(table sqlparser.TableExpr) bool {
 	_, isJSONTable := table.(*sqlparser.JSONTableExpr)
 	aliased, isAliased := table.(*sqlparser.AliasedTableExpr)
 	return isJSONTable || isAliased && aliased.Lateral
+}
+
+// markLateralJoin corrects the plain inner join that the library's builder makes for USING, NATURAL or STRAIGHT_JOIN of a lateral table.
+func markLateralJoin(join *plan.JoinNode) *plan.JoinNode {
+	_, isJSONTable := join.Right().(*plan.JSONTable)
+	derived, isDerived := join.Right().(*plan.SubqueryAlias)
+	if join.Op != plan.JoinTypeInner || !isJSONTable && (!isDerived || !derived.IsLateral) {
+		return join
+	}
+	marked := *join
+	marked.Op = plan.JoinTypeLateralInner
+	return &marked
 }

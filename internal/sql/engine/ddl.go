@@ -171,7 +171,11 @@ var errNoRowCopied = errors.New("the query of the new table has no row")
 func (s *Session) insertQueryResult(ctx *sql.Context, statement parsedStatement, definition *sqlparser.DDL) (resultSet, error) {
 	builder := planbuilder.New(ctx, s.engine.executor.Analyzer.Catalog, nil)
 	builder.SetBindings(statement.bindings)
-	query, _, err := builder.BindOnly(definition.OptSelect.Select, statement.text, nil)
+	expanded, err := s.expandJoinedStars(ctx, definition.OptSelect.Select)
+	if err != nil {
+		return resultSet{}, err
+	}
+	query, _, err := builder.BindOnly(expanded, statement.text, nil)
 	if err != nil {
 		return resultSet{}, err
 	}

@@ -264,6 +264,10 @@ func (r routineRunner) findTriggerPlan(ctx *sql.Context, tree sqlparser.Statemen
 // planTriggerStatement, unless userVariables is nil, sets that and returns a plan for all values of the variables, or nil.
 func (r routineRunner) planTriggerStatement(ctx *sql.Context, tree sqlparser.Statement, userVariables *planner.UserVariables) (sql.Node, error) {
 	analyzer := r.session.engine.executor.Analyzer
+	tree, err := r.session.expandJoinedStars(ctx, tree)
+	if err != nil {
+		return nil, err
+	}
 	root, flags, err := planbuilder.New(ctx, analyzer.Catalog, nil).BindOnly(tree, "", nil) // checkTrigger has authorized it
 	if err != nil {
 		return nil, err

@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/planbuilder"
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
@@ -42,6 +41,23 @@ func (s parsedStatement) getExecutedTree(ctx *sql.Context) sqlparser.Statement {
 		}
 	}
 	return s.tree
+}
+
+// rewrittenStatementName is that of the prepared statement through which the library binds the variables of an EXECUTE.
+const rewrittenStatementName = "mesh rewritten statement"
+
+// withExecutedTree returns a statement that runs tree instead of the result of getExecutedTree.
+func (s parsedStatement) withExecutedTree(ctx *sql.Context, tree sqlparser.Statement) parsedStatement {
+	if execute, isPrepared := s.tree.(*sqlparser.Execute); isPrepared {
+		ctx.PrepareQuery(rewrittenStatementName, tree)
+		tree = &sqlparser.Execute{Name: rewrittenStatementName, VarList: execute.VarList}
+	}
+	s.tree = tree
+	return s
+}
+
+func (s *Session) expandJoinedStars(ctx *sql.Context, tree sqlparser.Statement) (sqlparser.Statement, error) {
+	return syntax.ExpandJoinedStars(ctx, s.engine.executor.Analyzer.Catalog, tree)
 }
 
 // resultSet is the result of a statement. One without rows has types.OkResultSchema or no columns.
@@ -188,6 +204,11 @@ func (s *Session) startExecution(ctx *sql.Context, statement parsedStatement) (r
 		return resultSet{}, err
 	}
 	defer selectDatabaseForViews(ctx, statement.getExecutedTree(ctx))()
+	if expanded, err := s.expandJoinedStars(ctx, statement.getExecutedTree(ctx)); err != nil {
+		return resultSet{}, err
+	} else if !typing.IsIdentical(expanded, statement.getExecutedTree(ctx)) {
+		statement = statement.withExecutedTree(ctx, expanded)
+	}
 	named, isNameTaken := ctx.GetPreparedQuery(statement.text) // by PREPARE; go-mysql-server would run that tree instead
 	if isNameTaken {
 		defer ctx.PrepareQuery(statement.text, named)
@@ -350,8 +371,7 @@ func (s *Session) bindResult(ctx *sql.Context, statement parsedStatement) (sql.S
 	}
 	defer selectDatabaseForViews(ctx, statement.tree)()
 	node, err := s.state.plans.FindBoundPlan(ctx, statement.reusable.Template, s.engine.accounts.loadCount.Load(), func() (sql.Node, error) {
-		bound, _, err := planbuilder.New(ctx, s.engine.executor.Analyzer.Catalog, nil).BindOnly(statement.tree, statement.text, nil)
-		return bound, err
+		return s.bindStatement(ctx, statement.tree, statement.text)
 	})
 	if err != nil {
 		return nil, err

@@ -42,6 +42,17 @@ var viewQueries = []string{
 	"SELECT * FROM staff NATURAL JOIN doses NATURAL JOIN (SELECT 2 AS id, 5 AS extra) e",
 	"SELECT id, d.dose_id FROM patients RIGHT JOIN doses d USING (id) ORDER BY id, dose_id",
 	"SELECT patients.*, drug FROM staff JOIN patients ON home = clinic LEFT JOIN doses d USING (`id`)",
+	"SELECT doses.* FROM patients JOIN doses USING (id)",
+	"SELECT * FROM doses JOIN patients USING (ID)",
+	"SELECT * FROM doses JOIN patients USING (id) JOIN (SELECT home AS clinic FROM staff) s USING (clinic)",
+	"SELECT * FROM (SELECT d.* FROM patients NATURAL JOIN doses d) e (a, id, c, d) JOIN names USING (id)",
+	"WITH c AS (SELECT doses.* FROM doses JOIN patients USING (id)) SELECT c.* FROM patients RIGHT JOIN c USING (id) UNION SELECT * FROM doses",
+	"SELECT j.*, l.* FROM patients JOIN JSON_TABLE(notes, '$[*]' COLUMNS (n FOR ORDINALITY, id INT PATH '$')) j USING (id), LATERAL (SELECT name AS label) l",
+	"SELECT name FROM patients p WHERE (2, 2, 'warfarin', 3) IN (SELECT d.* FROM doses d JOIN (SELECT p.id) e USING (id))",
+	"WITH RECURSIVE c AS (SELECT 1 AS dose_id, 0 AS id UNION ALL SELECT d.* FROM c JOIN (SELECT dose_id, dose_id - 1 AS id FROM doses WHERE dose_id > 1) d USING (id)) SELECT * FROM c",
+	"SELECT d.*, COUNT(*) AS total FROM patients JOIN doses d USING (id) GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 1",
+	"SELECT drug, name FROM doses JOIN LATERAL (SELECT name, id FROM patients WHERE 年齢 > count * 10) l USING (id)",
+	"SELECT drug, name FROM doses NATURAL JOIN LATERAL (SELECT name, id FROM patients WHERE 年齢 > count * 10) l",
 	"SELECT id, SUM(count) FROM patients JOIN doses USING (id) GROUP BY id HAVING id > 1 AND MAX(count) > 0",
 	"SELECT d.id, COUNT(*) FROM patients LEFT JOIN (SELECT * FROM doses WHERE id = 0) d USING (id) GROUP BY id",
 	"SELECT name, drug FROM patients p JOIN doses d ON d.id = p.id",
@@ -214,7 +225,7 @@ func TestInvalidViewIsRefusedWithTheErrorOfItsQuery(t *testing.T) {
 	session.execute(viewTables)
 	for _, query := range []string{
 		"SELECT missing FROM patients", "SELECT id FROM patients, doses", "SELECT * FROM missing", "SELECT x.* FROM patients",
-		"SELECT 1 FROM patients JOIN doses USING (name)", "SELECT 1 FROM (patients, doses) JOIN names USING (id)", "SELECT *",
+		"SELECT * FROM patients JOIN missing USING (id)", "SELECT 1 FROM patients JOIN doses USING (name)", "SELECT 1 FROM (patients, doses) JOIN names USING (id)", "SELECT *",
 	} {
 		_, err := session.run(query)
 		expected, _ := errors.AsType[*mysql.SQLError](err)

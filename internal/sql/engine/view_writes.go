@@ -13,9 +13,6 @@ import (
 	"meshdb/internal/sql/viewwrite"
 )
 
-// redirectedStatementName is that of the prepared statement through which the library binds the variables of an EXECUTE.
-const redirectedStatementName = "mesh view write"
-
 // redirectViewWrite returns statement, which is authorized, as a write to the tables of the views that it targets.
 func (s *Session) redirectViewWrite(ctx *sql.Context, statement parsedStatement) (parsedStatement, error) {
 	redirected, err := s.restoreLiterals(ctx, statement)
@@ -37,12 +34,7 @@ func (s *Session) redirectViewWrite(ctx *sql.Context, statement parsedStatement)
 	if insert, isInsert := tree.(*sqlparser.Insert); isInsert {
 		properties.InsertedTable, properties.InsertedColumns = insert.Table.Name.String(), insert.Columns
 	}
-	if execute, isPrepared := statement.tree.(*sqlparser.Execute); isPrepared {
-		ctx.PrepareQuery(redirectedStatementName, tree)
-		tree = &sqlparser.Execute{Name: redirectedStatementName, VarList: execute.VarList}
-	}
-	redirected.tree = tree
-	return redirected, nil
+	return redirected.withExecutedTree(ctx, tree), nil
 }
 
 const errorCheckOptionFailed = 1369

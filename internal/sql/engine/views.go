@@ -98,6 +98,10 @@ func selectDatabaseForViews(ctx *sql.Context, tree sqlparser.Statement) (restore
 }
 
 func (s *Session) bindStatement(ctx *sql.Context, tree sqlparser.Statement, text string) (sql.Node, error) {
+	tree, err := s.expandJoinedStars(ctx, tree)
+	if err != nil {
+		return nil, err
+	}
 	bound, _, err := planbuilder.New(ctx, s.engine.executor.Analyzer.Catalog, nil).BindOnly(tree, text, nil)
 	return bound, err
 }

@@ -13,6 +13,7 @@ import (
 	"meshdb/internal/model/typing"
 	"meshdb/internal/sql/backend"
 	"meshdb/internal/sql/planner"
+	"meshdb/internal/sql/syntax"
 )
 
 // reusablePlan is an analyzed statement.
@@ -44,6 +45,10 @@ func makePlan(ctx *sql.Context, executor *sqle.Engine, statement Statement) (_ *
 }
 
 func (p *reusablePlan) analyzeStatement(ctx *sql.Context, executor *sqle.Engine, statement Statement, literals map[string]sqlparser.Expr) (ok bool) {
+	tree, err := syntax.ExpandJoinedStars(ctx, executor.Analyzer.Catalog, statement.Template.Tree)
+	if err != nil {
+		return false
+	}
 	binder := planbuilder.New(ctx, executor.Analyzer.Catalog, nil)
 	binder.SetBindings(literals)
 	p.parameters = make([]*backend.Parameter, len(statement.arguments))
@@ -53,7 +58,7 @@ func (p *reusablePlan) analyzeStatement(ctx *sql.Context, executor *sqle.Engine,
 			binder.BindCtx().Bindings[name] = p.parameters[index]
 		}
 	}
-	bound, flags, err := binder.BindOnly(statement.Template.Tree, statement.Template.text, nil)
+	bound, flags, err := binder.BindOnly(tree, statement.Template.text, nil)
 	if err == nil {
 		bound, err = planner.CompleteBinding(ctx, bound)
 	}

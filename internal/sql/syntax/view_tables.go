@@ -11,7 +11,7 @@ import (
 	"meshdb/internal/model/expression"
 )
 
-// This file resolves the FROM clauses and stars of a view, for ResolveView.
+// This file resolves the FROM clauses and stars of a view, for ResolveView. ExpandJoinedStars shares its rules.
 
 // namedSource is a table of a FROM clause, or a definition of WITH.
 type namedSource struct {
@@ -171,31 +171,8 @@ func listJSONColumns(table *sqlparser.JSONTableSpec) (names []string) {
 
 // resolveCommonColumns replaces the USING or NATURAL of join by ON.
 func (r *viewResolver) resolveCommonColumns(join *sqlparser.JoinTableExpr, left, right joinedTables) joinedTables {
-	joined := left.concatenateTables(right)
-	var names, conditions []string
-	for _, name := range join.Condition.Using {
-		names = append(names, name.String())
-	}
-	for _, column := range left.columns {
-		if isNaturalJoin(join) && column.name != "" && len(right.findColumns(column.name)) > 0 {
-			names = append(names, column.name)
-		}
-	}
-	if isNaturalJoin(join) && joined.hasIncompleteSource() {
-		r.err = cmp.Or(r.err, fmt.Errorf("the columns of a table of a %s are unknown", strings.ToUpper(join.Join)))
-	}
-	if strings.Contains(strings.ToLower(join.Join), "right") {
-		left, right = right, left
-	}
-	var shown, merged []sourceColumn
-	for _, name := range names {
-		first, second := r.findCommonColumn(left, name), r.findCommonColumn(right, name)
-		shown, merged = append(shown, first), append(merged, first, second)
-		conditions = append(conditions, first.String()+" = "+second.String())
-	}
-	joined.columns = slices.Concat(
-		slices.DeleteFunc(slices.Clone(left.columns), func(column sourceColumn) bool { return !slices.Contains(shown, column) }),
-		slices.DeleteFunc(slices.Concat(left.columns, right.columns), func(column sourceColumn) bool { return slices.Contains(merged, column) }))
+	joined, conditions, err := mergeCommonColumns(join, left, right)
+	r.err = cmp.Or(r.err, err)
 	condition := "ON " + cmp.Or(strings.Join(conditions, " AND "), "TRUE")
 	if index := r.indexes[join]; isNaturalJoin(join) {
 		r.convertNaturalJoin(index, condition)
@@ -205,28 +182,66 @@ func (r *viewResolver) resolveCommonColumns(join *sqlparser.JoinTableExpr, left,
 	return joined
 }
 
-func (r *viewResolver) findCommonColumn(operand joinedTables, name string) sourceColumn {
-	if found := operand.findColumns(name); len(found) == 1 {
-		return found[0]
-	} else if len(operand.sources) == 1 { // the plan builder reports a missing column
-		return sourceColumn{operand.sources[0], name}
+// mergeCommonColumns returns the result of a join with USING or NATURAL, and the equalities that it stands for.
+func mergeCommonColumns(join *sqlparser.JoinTableExpr, left, right joinedTables) (joined joinedTables, conditions []string, err error) {
+	joined = left.concatenateTables(right)
+	var names []string
+	for _, name := range join.Condition.Using {
+		if !isNaturalJoin(join) { // else the plan builder has filled it
+			names = append(names, name.String())
+		}
 	}
-	r.err = cmp.Or(r.err, fmt.Errorf("column %s of a join is ambiguous or unknown", name))
-	return sourceColumn{new(namedSource), name}
+	for _, column := range left.columns {
+		if isNaturalJoin(join) && column.name != "" && len(right.findColumns(column.name)) > 0 {
+			names = append(names, column.name)
+		}
+	}
+	if isNaturalJoin(join) && joined.hasIncompleteSource() {
+		err = fmt.Errorf("the columns of a table of a %s are unknown", strings.ToUpper(join.Join))
+	}
+	if strings.Contains(strings.ToLower(join.Join), "right") {
+		left, right = right, left
+	}
+	var shown, merged []sourceColumn
+	for _, name := range names {
+		first, firstErr := left.findCommonColumn(name)
+		second, secondErr := right.findCommonColumn(name)
+		shown, merged, err = append(shown, first), append(merged, first, second), cmp.Or(err, firstErr, secondErr)
+		conditions = append(conditions, first.String()+" = "+second.String())
+	}
+	joined.columns = slices.Concat(
+		slices.DeleteFunc(slices.Clone(left.columns), func(column sourceColumn) bool { return !slices.Contains(shown, column) }),
+		slices.DeleteFunc(slices.Concat(left.columns, right.columns), func(column sourceColumn) bool { return slices.Contains(merged, column) }))
+	return joined, conditions, err
+}
+
+func (j joinedTables) findCommonColumn(name string) (sourceColumn, error) {
+	if found := j.findColumns(name); len(found) == 1 {
+		return found[0], nil
+	} else if len(j.sources) == 1 { // the plan builder reports a missing column
+		return sourceColumn{j.sources[0], name}, nil
+	}
+	return sourceColumn{new(namedSource), name}, fmt.Errorf("column %s of a join is ambiguous or unknown", name)
+}
+
+// listStarColumns returns nothing if star names an unknown table.
+func (j joinedTables) listStarColumns(star *sqlparser.StarExpr) (columns []sourceColumn) {
+	if star.TableName.IsEmpty() {
+		return j.columns
+	}
+	databaseName, _, _ := strings.Cut(star.TableName.DbQualifier.String(), "@")
+	for _, source := range j.sources {
+		sourceDatabaseName, _, _ := strings.Cut(source.DatabaseName, "@")
+		if MayBeSameName(source.alias, star.TableName.Name.String()) && (!source.needsDatabase || databaseName == "" || MayBeSameName(sourceDatabaseName, databaseName)) {
+			columns = append(columns, joinSource(source).columns...)
+		}
+	}
+	return columns
 }
 
 // expandStar keeps table.* for a source whose columns cannot change, if the star has all of them.
 func (r *viewResolver) expandStar(star *sqlparser.StarExpr, from joinedTables) (result ColumnNames) {
-	columns := from.columns
-	if !star.TableName.IsEmpty() {
-		columns = nil
-		for _, source := range from.sources {
-			databaseName, _, _ := strings.Cut(star.TableName.DbQualifier.String(), "@")
-			if MayBeSameName(source.alias, star.TableName.Name.String()) && (!source.needsDatabase || databaseName == "" || MayBeSameName(source.DatabaseName, databaseName)) {
-				columns = append(columns, joinSource(source).columns...)
-			}
-		}
-	}
+	columns := from.listStarColumns(star)
 	var texts []string
 	for len(columns) > 0 {
 		source, count := columns[0].source, 1

@@ -150,3 +150,13 @@ SELECT /*+ JOIN_ORDER(w,t) LOOKUP_JOIN(w,t) */ w.id FROM weighings w JOIN tagged
   WHERE t.tag = (SELECT MAX(g) FROM spellings WHERE CHAR_LENGTH(g) = t.score);
 SELECT /*+ LOOKUP_JOIN(w,t) */ id FROM weighings w
   WHERE id NOT IN (SELECT line FROM tagged t WHERE t.tag = (SELECT MAX(g) FROM spellings WHERE CHAR_LENGTH(g) = t.score));
+
+-- Stars beside USING and NATURAL.
+CREATE TABLE charges (Fee INT, note CHAR(1), id INT);
+INSERT INTO charges VALUES (5, 'x', 1), (9, 'y', 2), (7, 'z', 8);
+SELECT charges.* FROM wards JOIN charges USING (id);
+SELECT * FROM charges JOIN wards USING (ID);
+SELECT * FROM wards JOIN stays USING (id) JOIN (SELECT note, fee FROM charges) c USING (fee);
+SELECT * FROM wards JOIN stays USING (id) JOIN charges ON charges.fee = stays.fee;
+SELECT * FROM stays NATURAL RIGHT JOIN charges;
+SELECT c.*, s.* FROM stays s RIGHT JOIN charges c USING (id, fee) ORDER BY 3 DESC LIMIT 2;
