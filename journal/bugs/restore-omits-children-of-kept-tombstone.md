@@ -9,7 +9,7 @@ The intent oracle found it (`-survey policies`, seed 21014768). A patient was de
 - `gc` visited tables in the order of their IDs. A conflict that arrived during it, or after an interrupted one, could pin a parent whose children were gone. This was read, and not reproduced.
 
 **Fix.** A tombstone that stays for either reason pins its descendants, and parents are collected before their children. Marking the kept tombstone instead would have turned these restores into refusals.
-In a cycle of foreign keys, such as a table that refers to itself, the third window remains between two steps of one collection.
+In a cycle of foreign keys, such as a table that refers to itself, the third needed [another fix](restore-omits-children-after-interrupted-collection.md).
 
 **Cost.** `gc` reads the expired rows of a referenced table twice, and keeps those children until the parent's last record expires. It was not timed.
 

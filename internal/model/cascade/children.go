@@ -46,6 +46,9 @@ type childIndex struct {
 	// keyReuses holds the last pruned commit of each epoch that folded deletions, and whose record is collected. They are listed
 	// by the reference if that is part of the key, and so the same for all of its rows, or else under the empty one.
 	keyReuses map[string]map[causal.Epoch]merge.Stamp
+	// parentsByDigest is nil unless the foreign key is in a cycle. It holds the identity of the parent of the retained children, or zero if
+	// several parents have that digest.
+	parentsByDigest map[collectedRemoval]uint32
 }
 
 func (c *childIndex) addChild(key *schema.ForeignKey, cause causal.Dot, reference string, marks merge.ReferenceMarks, child removedChild) {
@@ -55,7 +58,13 @@ func (c *childIndex) addChild(key *schema.ForeignKey, cause causal.Dot, referenc
 		c.addRemoval(removal{cause: cause, reference: reference}, child)
 	}
 	for _, identity := range identities {
-		c.addRemoval(removal{cause: cause, identity: identity}, child)
+		if c.addRemoval(removal{cause: cause, identity: identity}, child); c.parentsByDigest != nil {
+			entry := collectedRemoval{cause, merge.GetParentDigest(identity)}
+			if other, isListed := c.parentsByDigest[entry]; isListed && other != identity {
+				identity = 0
+			}
+			c.parentsByDigest[entry] = identity
+		}
 	}
 }
 
@@ -76,10 +85,23 @@ func (c *childIndex) findChildren(key *schema.ForeignKey, cause causal.Dot, pare
 	return children
 }
 
+// sharesDigest reports whether, in a cycle, cause removed a child of another row with the digest of parent.
+func (c *childIndex) sharesDigest(cause causal.Dot, parent *removedParent) bool {
+	return slices.ContainsFunc(parent.identities, func(identity uint32) bool {
+		other, isListed := c.parentsByDigest[collectedRemoval{cause, merge.GetParentDigest(identity)}]
+		return isListed && other != identity
+	})
+}
+
 // mayHaveCollectedChild reports whether cause removed a row whose reference is collected, and can have meant parent.
 func (c *childIndex) mayHaveCollectedChild(cause causal.Dot, parent *removedParent) bool {
 	_, isUnknown := c.unknownCauses[cause]
-	return isUnknown || slices.ContainsFunc(parent.identities, func(identity uint32) bool {
+	return isUnknown || c.isNamedByMarker(cause, parent)
+}
+
+// isNamedByMarker reports whether the deletion marker of a row that cause removed has the digest of parent.
+func (c *childIndex) isNamedByMarker(cause causal.Dot, parent *removedParent) bool {
+	return slices.ContainsFunc(parent.identities, func(identity uint32) bool {
 		return c.collectedRemovals[collectedRemoval{cause, merge.GetParentDigest(identity)}]
 	})
 }
@@ -97,12 +119,30 @@ func (c *childIndex) addCollectedChild(key *schema.ForeignKey, cause causal.Dot,
 	}
 }
 
+// isInCycle reports whether a deletion from key.Child can have reached key.Parent.
+func (r *Restoration) isInCycle(key *schema.ForeignKey) bool {
+	tables := []*schema.Table{r.getChildTable(key)}
+	for index := 0; index < len(tables); index++ {
+		if tables[index].ID == key.Parent.ID {
+			return true
+		}
+		for _, next := range r.listReferences(tables[index]) {
+			if child := r.getChildTable(next); !slices.Contains(tables, child) {
+				tables = append(tables, child)
+			}
+		}
+	}
+	return false
+}
+
 func (r *Restoration) indexChildren(key *schema.ForeignKey) (*childIndex, error) {
 	if found := r.children[key]; found != nil {
 		return found, nil
 	}
-	found := &childIndex{map[removal][]removedChild{}, map[causal.Dot][]string{}, map[causal.Dot]bool{}, map[collectedRemoval]bool{}, map[string]map[causal.Epoch]merge.Stamp{}}
-	r.children[key] = found
+	found := &childIndex{map[removal][]removedChild{}, map[causal.Dot][]string{}, map[causal.Dot]bool{}, map[collectedRemoval]bool{}, map[string]map[causal.Epoch]merge.Stamp{}, nil}
+	if r.children[key] = found; r.isInCycle(key) {
+		found.parentsByDigest = map[collectedRemoval]uint32{}
+	}
 	err := r.scanDeletedRows(key.Child,
 		func(last *merge.Row, tombstone *merge.Tombstone) (err error) {
 			for _, row := range listLastRows(last) {
@@ -185,13 +225,14 @@ func (r *Restoration) addKeyReuses(key *schema.ForeignKey, timeline *merge.Timel
 func (r *Restoration) checkChildrenKnown(key *schema.ForeignKey, parent *removedParent, found *childIndex) error {
 	isUnknown := false
 	for _, cause := range parent.tombstone.Causes {
-		if r.ReturnsAllChildren && (!parent.tombstone.HasRetainedChildren || found.unknownCauses[cause]) {
+		if r.ReturnsAllChildren && (!parent.tombstone.HasRetainedChildren || found.unknownCauses[cause] || found.sharesDigest(cause, parent)) {
 			if err := r.visitCandidates(key, cause); err != nil {
 				return err
 			}
 		}
-		// While the parent keeps its record, gc removes only the records of other parents' children.
-		isUnknown = isUnknown || found.unknownCauses[cause] || found.mayHaveCollectedChild(cause, parent) && !parent.tombstone.HasRetainedChildren
+		// While the parent keeps its record, gc removes only the records of other parents' children. In a cycle, a child's step can precede the parent's.
+		isUnknown = isUnknown || found.unknownCauses[cause] || found.mayHaveCollectedChild(cause, parent) && !parent.tombstone.HasRetainedChildren ||
+			found.parentsByDigest != nil && found.isNamedByMarker(cause, parent)
 	}
 	reuses := slices.Collect(maps.Values(found.keyReuses[""]))
 	reuses = slices.AppendSeq(reuses, maps.Values(found.keyReuses[EncodeReferenced(key, parent.Values)]))
