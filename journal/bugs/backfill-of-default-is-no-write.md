@@ -34,9 +34,12 @@ Now only a value from the row itself counts once under `sum`, and every other pa
 That made two increments conflict whose select list added to the stored total, as the tester of grants, a model, showed. A select list that names the column now makes the upsert a difference.
 The first version matched the name in any table, and a second reader, a model, doubled a sum from a staging table with that column.
 
-**Open.** The loop on another connection (`open/backfills`). It sends `SELECT`, then `UPDATE ... SET a = 0, b = 1 WHERE id = 1`, exactly as an application that saves a change of `b`. For the application, a write of `a` would hide a colleague's edit,
+**Open.** The loop on another connection (`loop_on_other_connection_loses_to_stale_value.py`). It sends `SELECT`, then `UPDATE ... SET a = 0, b = 1 WHERE id = 1`, exactly as an application that saves a change of `b`. For the application, a write of `a` would hide a colleague's edit,
 which testers reported twice. Three facts were considered in place of the connection: that the process added the column, that no peer has confirmed the `ALTER TABLE`, and that the statement changes nothing.
 The first makes every save on a server a write until it restarts, the second misses a connected server, and the third misses the example.
+
+**Open.** A backfill whose condition reads a unique key and the filled number conflicts with its equal on another node (`guarded_batch_on_two_nodes_opens_conflicts.py`). Format 4 opens the same conflicts, and
+`WHERE flag = 0` alone opens none in either. The two exemptions above are the failed attempts: each lost a decrement.
 
 **Cost.** A backfill writes the rows that keep the default too, and conflicts with their concurrent deletion. Two nodes that fill a `sum` column from equal rows of another table get a conflict in each row that changes; a bulk `keep` closes them.
 

@@ -14,5 +14,5 @@ because NULL names no row.
 
 **Cost.** It is part of semantics version 3. Until the conflict is resolved, queries use no index of the table, and a dump has NULL for the key. Speed was not measured.
 
-A reviewer, a model, who did not write the change, confirmed this expectation, although the bug's first script, which expected the key itself, still fails: neither
+A reviewer, a model, who did not write the change, confirmed this expectation, although the bug's first script, `concurrent_signed_key_shows_null.py`, which expected the key itself, still fails: neither
 `BIGINT` holds both -1 and 2^64 - 1, the scan succeeds, and a conflict holds the key, as for any value that does not fit.

@@ -33,8 +33,13 @@ A tester, a model, then found these faults of the first version. Each has a scri
 **Cost.** Each query that is no lookup takes a mutex of the node, and each written row visits each table that its connection has scanned; speed was not measured. More drops list rows: an import into a new table
 makes each scanned table of under twice its size a source until `gc` prunes that commit.
 
-**Open.** If the target had rows, and the read, the writes and the drop are not of one connection, the node sees what it sees of an application: a scan, inserts into a table in use, an edit and a drop. The written values can be any
-function of the read ones, so no rule lists the edit in `drop_loses_edit_after_copy_into_table_with_rows.py` and not in `drop_lists_edits_before_unrelated_writes.py`. So it is for a copy that reads in pages. The second and third facts are only
+**One row for each.** The undone rule returned in a narrower form, for a script that copies a table and exits before an operator drops it. The connection must have written exactly as many rows of one table as it had scanned, and
+only the drop of the whole table or database counts that. A further row or scan of the connection withdraws it, and so does a table that has doubled or halved. A job that writes one row for each of a table's, such as an invoice,
+is no copy, and that table's drop now lists the later edits needlessly. The node cannot tell the two apart, so it fails closed.
+
+**Open.** In the other cases with a target that had rows, the node sees what it sees of an application: a scan, inserts into a table in use, an edit and a drop. The written values can be any function of the read ones.
+`column_drop_loses_edit_after_copy_into_table_with_rows.py` has the statements of the case "unrelated inserts" of the second test below, which must list nothing. `drop_loses_edit_after_two_connections_extend_table.py` has those of a report beside
+an application, for which the first two rejected rules failed. So it is for a copy that reads in pages, or filters rows. All facts but the first are only
 in memory, because storing them would add a setting to an application's ordinary commits; a restart or a drop on another node loses them.
 
 **Tests.** `TestDropListsTheEditThatACopyBySeveralConnectionsMissed`, `TestDropAfterOrdinaryWorkOfSeveralConnectionsOpensNoConflict`.

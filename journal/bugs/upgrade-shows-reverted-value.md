@@ -1,7 +1,7 @@
 # A revert of format 2 outranks a concurrent revert of format 3
 
 Found by the history tester, a model. A laptop that had not upgraded reverted the second of two mistakes. An upgraded server later reverted both.
-The first mistake is shown, and an `update` conflict holds the right value. This bug is open.
+The first mistake is shown, and an `update` conflict holds the right value. This bug is open (`upgrade_shows_reverted_value.py`).
 
 **Cause.** A value with `IsPriorValue` ranks below the others of its priority, and reverts of format 1 or 2 lack that flag.
 

@@ -39,9 +39,25 @@ type clientRead struct {
 // tableScan is a query without an index, with the other tables that the connection has then written.
 type tableScan struct {
 	tableRead
-	targets []commit.TableID
+	// rowCount is that of the scanned table, and targets has the number of rows written since in each other table.
+	rowCount int64
+	targets  []scanTarget
+	// published lists the copies that publishCopies has last derived from the scan.
+	published []*publishedScan
 	// hasOwnDeletion is true once the connection has deleted a row of the scanned table.
 	hasOwnDeletion bool
+}
+
+type scanTarget struct {
+	table    commit.TableID
+	rowCount int64
+}
+
+func (s *tableScan) withdrawCopies() {
+	for _, published := range s.published {
+		published.isWithdrawn.Store(true)
+	}
+	s.published = nil
 }
 
 func (s *tableScan) toClientCopy(target commit.TableID) schemachange.Copy {
@@ -119,10 +135,16 @@ func (s *Scan) recordClientRead(lookup sql.IndexLookup) {
 	current.addColumns(s.table)
 	read.hasRange = true
 	s.transaction.provider.copies.addQuery(s.source, current, lookup.IsEmpty())
-	if index := copies.findTableScan(definition.ID); lookup.IsEmpty() && index >= 0 {
-		copies.tableScans[index] = tableScan{tableRead: current}
-	} else if lookup.IsEmpty() {
-		copies.tableScans = append(copies.tableScans, tableScan{tableRead: current})
+	if lookup.IsEmpty() {
+		copies.removeTableScan(definition.ID)
+		copies.tableScans = append(copies.tableScans, tableScan{tableRead: current, rowCount: s.source.countRows(definition)})
+	}
+}
+
+func (c *clientCopies) removeTableScan(table commit.TableID) {
+	if index := c.findTableScan(table); index >= 0 {
+		c.tableScans[index].withdrawCopies()
+		c.tableScans = slices.Delete(c.tableScans, index, index+1)
 	}
 }
 
@@ -133,7 +155,7 @@ func (c *clientCopies) findTableScan(table commit.TableID) int {
 // recordStatementCopy notes a statement of the connection that copies source into target. That replaces a scan which has fed no write.
 func (c *clientCopies) recordStatementCopy(source, target commit.TableID) {
 	if index := c.findTableScan(source); index >= 0 && c.tableScans[index].targets == nil {
-		c.tableScans = slices.Delete(c.tableScans, index, index+1)
+		c.removeTableScan(source)
 	}
 	c.addCopyTarget(target)
 }
@@ -151,15 +173,19 @@ func (c *clientCopies) traceScannedWrite(table *schema.Table, before, after []va
 	case after == nil:
 		c.tableScans[index].hasOwnDeletion = true
 	case before == nil || !hasSameKey(table, table.Primary, before, after):
-		c.tableScans = slices.Delete(c.tableScans, index, index+1)
+		c.removeTableScan(table.ID)
 	case slices.ContainsFunc(c.tableScans[index].columns, isChanged):
 		c.tableScans[index].columns = slices.DeleteFunc(slices.Clone(c.tableScans[index].columns), isChanged)
 	}
 }
 
-// listClientCopies returns the possible copies that no setting records, for a change of table by the connection. table is zero for the drop of a database.
-func (t *Transaction) listClientCopies(opened *source, table commit.TableID) []schemachange.Copy {
+// listClientCopies returns the possible copies that no setting records, for a change by the connection. The drop of a database has no Table.
+func (t *Transaction) listClientCopies(opened *source, change *schema.Change) []schemachange.Copy {
+	table := change.Table
 	copies := t.provider.copies.listPublished(opened, table)
+	if change.Column == 0 {
+		copies = append(copies, t.provider.copies.listScanCopies(opened, table)...)
+	}
 	for _, fill := range t.clientCopies.fills {
 		for _, source := range fill.sources {
 			if fill.branchName == opened.branchName && source.otherReader == nil && (table == 0 || source.table.ID == table) {
@@ -170,7 +196,7 @@ func (t *Transaction) listClientCopies(opened *source, table commit.TableID) []s
 	for _, scan := range t.clientCopies.tableScans {
 		for _, target := range scan.targets {
 			if scan.branchName == opened.branchName && (table == 0 || scan.table.ID == table) {
-				copies = append(copies, scan.toClientCopy(target))
+				copies = append(copies, scan.toClientCopy(target.table))
 			}
 		}
 	}
@@ -192,6 +218,18 @@ func (t *Transaction) publishCopies(written *source) {
 					published.columns = nil
 				}
 				t.provider.copies.publish(written, published)
+			}
+		}
+	}
+	for index := range copies.tableScans {
+		if scan := &copies.tableScans[index]; scan.branchName == written.branchName {
+			scan.withdrawCopies()
+			for _, target := range scan.targets {
+				if target.rowCount == scan.rowCount {
+					published := &publishedScan{Copy: scan.toClientCopy(target.table), rowCount: scan.rowCount}
+					scan.published = append(scan.published, published)
+					t.provider.copies.publishScan(written, published)
+				}
 			}
 		}
 	}
@@ -220,8 +258,12 @@ func (w rowWriter) traceFills(table *schema.Table, before, after []value.Value, 
 		return nil
 	}
 	for index := range copies.tableScans {
-		if scan := &copies.tableScans[index]; scan.table.ID != table.ID && scan.branchName == w.source.branchName && !slices.Contains(scan.targets, table.ID) {
-			scan.targets = append(scan.targets, table.ID)
+		if scan := &copies.tableScans[index]; scan.table.ID != table.ID && scan.branchName == w.source.branchName {
+			if position := slices.IndexFunc(scan.targets, func(target scanTarget) bool { return target.table == table.ID }); position >= 0 {
+				scan.targets[position].rowCount++
+			} else {
+				scan.targets = append(scan.targets, scanTarget{table.ID, 1})
+			}
 		}
 	}
 	if before == nil {

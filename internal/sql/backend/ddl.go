@@ -49,7 +49,7 @@ func changeSchema(ctx *sql.Context, branchName string, changes ...schema.Change)
 	}
 	for _, change := range changes {
 		before := source.GetCatalog()
-		origin := schemachange.Origin{DroppedTables: getTransaction(ctx).Statement.droppedTables, Copies: getTransaction(ctx).listClientCopies(source, change.Table)}
+		origin := schemachange.Origin{DroppedTables: getTransaction(ctx).Statement.droppedTables, Copies: getTransaction(ctx).listClientCopies(source, &change)}
 		if err := schemachange.Apply(ctx, source.Transaction, change, origin); err != nil {
 			return err
 		}

@@ -24,6 +24,7 @@ type storeCopies struct {
 	queries   map[commit.TableID]*tableQueries
 	fills     map[fillTarget]*nodeFill
 	published map[publishedKey]publishedCopy
+	scans     map[publishedKey]*publishedScan
 }
 
 // tableQueries summarizes the queries of a table that were no lookups by equality.
@@ -54,6 +55,13 @@ type publishedCopy struct {
 	nodeRowCount *atomic.Int64
 }
 
+// publishedScan is a tableScan after which its connection has written as many rows of one table as it had. Further rows or another scan withdraw it.
+type publishedScan struct {
+	schemachange.Copy
+	rowCount    int64
+	isWithdrawn atomic.Bool
+}
+
 type publishedKey struct {
 	source commit.TableID
 	target fillTarget
@@ -68,7 +76,7 @@ func (n *nodeCopies) lockStore(opened *source) *storeCopies {
 			n.stores = map[weak.Pointer[store.Store]]*storeCopies{}
 		}
 		maps.DeleteFunc(n.stores, func(other weak.Pointer[store.Store], _ *storeCopies) bool { return other.Value() == nil })
-		n.stores[key] = &storeCopies{map[commit.TableID]*tableQueries{}, map[fillTarget]*nodeFill{}, map[publishedKey]publishedCopy{}}
+		n.stores[key] = &storeCopies{map[commit.TableID]*tableQueries{}, map[fillTarget]*nodeFill{}, map[publishedKey]publishedCopy{}, map[publishedKey]*publishedScan{}}
 	}
 	return n.stores[key]
 }
@@ -79,6 +87,7 @@ func (s *storeCopies) removeDropped(catalog *schema.Catalog) {
 	maps.DeleteFunc(s.queries, func(id commit.TableID, _ *tableQueries) bool { return isDropped(id) })
 	maps.DeleteFunc(s.fills, func(target fillTarget, _ *nodeFill) bool { return isDropped(target.table) })
 	maps.DeleteFunc(s.published, func(key publishedKey, _ publishedCopy) bool { return isDropped(key.source) })
+	maps.DeleteFunc(s.scans, func(key publishedKey, _ *publishedScan) bool { return isDropped(key.source) })
 }
 
 func (n *nodeCopies) addQuery(opened *source, read tableRead, isTableScan bool) {
@@ -161,6 +170,27 @@ func (n *nodeCopies) publish(opened *source, copied publishedCopy) {
 	if copied.rowCount >= copies.published[key].rowCount {
 		copies.published[key] = copied
 	}
+}
+
+func (n *nodeCopies) publishScan(opened *source, scan *publishedScan) {
+	copies := n.lockStore(opened)
+	defer n.mutex.Unlock()
+	copies.scans[publishedKey{scan.Source, fillTarget{table: scan.Target}}] = scan
+}
+
+// listScanCopies returns the published scans of table, or of all if that is zero. It omits those of a table that has since doubled, or
+// that other connections have halved, because any small table can have had a matching size.
+func (n *nodeCopies) listScanCopies(opened *source, table commit.TableID) (found []schemachange.Copy) {
+	copies, view := n.lockStore(opened), opened.GetView()
+	defer n.mutex.Unlock()
+	for key, scan := range copies.scans {
+		rowCount := view.GetTableCounts(key.source).Rows
+		if (table == 0 || key.source == table) && !scan.isWithdrawn.Load() && view.GetCatalog().Tables[scan.Target] != nil &&
+			rowCount < 2*scan.rowCount && (2*rowCount > scan.rowCount || scan.PrecedesOwnDeletion) {
+			found = append(found, scan.Copy)
+		}
+	}
+	return found
 }
 
 // listPublished returns the copies of table, or of all if that is zero, that have written more than half as many rows as it has, or most of a filled target.
