@@ -4,16 +4,14 @@ None of these is fixed. The simulator found the seeds, and testers, all models, 
 
 ## Random histories
 
-Of 50,000 histories from seed 42,000,000 (25,000 `policies`, 12,500 `keys` and 12,500 `mixed`), 7 failed, so the goal of none is not met. Two have been fixed since, and the other five are below.
-Three later changes to `max`, those two fixes among them, passed only 2,000 fresh `policies` histories, from seed 43,000,000.
+Of 50,000 histories from seed 42,000,000 (25,000 `policies`, 12,500 `keys` and 12,500 `mixed`), 7 failed, so the goal of none is not met. Four have been fixed since, and the other three are below.
+Three later changes to `max`, two of those fixes among them, passed only 2,000 fresh `policies` histories, from seed 43,000,000.
 
 `TestOpenIntentHistoriesStillFail` replays these. To print a shrunk one, run `go test ./internal/testing/sim -run '^TestIntentSurvey$' -survey WORKLOAD -seed N -histories 1`.
 
 | Workload and seed | Failure | Cause |
 |---|---|---|
-| `policies` 42026480 | A write and its revert close a conflict under `max`, and show its greater value instead of the chosen one. | The revert's copy of the outcome of `choose` is no outcome, so a pending value stops yielding to it. |
 | `policies` 42030240 | A `delete` conflict lacks a value that a revert had returned to. The deletion's author had seen that value. | The revert of a pending merge under `max` only withdraws a version, so it has no write to conflict with the deletion. |
-| `policies` 42048736 | Under `latest`, the revert of a merge shows another node's merged value, without a conflict, instead of the SQL write that had hidden it. | The revert writes the prior value as pending, below the other merge, although it had ranked above that. |
 | `keys` 31103328 | A key shows beside a drug and dose that nobody wrote with it. No value is lost. | The key's update was reverted after `keep` had settled the row under the other key. |
 | `keys` 42033233 | The same, with the patient's own drug and the dose that `choose` picked. | Not confirmed: the check records only visible rows, and a duplicate probably hid this one during `choose`. |
 | `mixed` 42045632 | An allergy's key update is neither in effect nor in a conflict. | A later statement moved all allergies of that patient to another, and its version is on this row. Not confirmed: the row was probably a hidden duplicate then, whose move the oracle misses. |

@@ -34,6 +34,9 @@ func (p *Planner) MergeBranch(change *BranchChange) {
 		row := branchRow{BranchChange: change, written: filterGeneration(written.Versions, generation), superseded: filterGeneration(superseded.Versions, generation)}
 		// A deletion whose range the branch only closed is no news to the node, which can have withheld or undone it.
 		isDecided, earlier := slices.ContainsFunc(row.superseded.Versions, isContent), superseded.ListDeletionsOf(generation)
+		if !isDecided && len(earlier) > 0 && len(p.table.TermPositions) > 0 { // the branch can have discarded its own unmerged terms
+			isDecided = slices.ContainsFunc(change.readLastValues(generation).Versions, func(version Version) bool { return version.Column.IsTermRegister() })
+		}
 		row.deletions = slices.DeleteFunc(written.ListDeletionsOf(generation), func(deletion Version) bool {
 			return !isDecided && hasOrigin(earlier, deletion.GetOrigin())
 		})

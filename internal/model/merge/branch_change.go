@@ -124,6 +124,17 @@ func (c *BranchChange) readLastValues(generation uint32) Row {
 		generation = c.renumbered.onBranch
 	}
 	removed, _ := c.Timeline.readRemoval(generation, func(record *Supersession) bool { return c.State.IsUnmerged(record.By.Dot) })
+	if columns := listTermColumns(c.Table); columns != nil && len(c.After.ListDeletionsOf(generation)) > 0 {
+		// A row that returns has all terms, also those that a resolution has discarded since the deletion.
+		tombstone := c.Timeline.GetRowTombstone(c.Table, generation)
+		for _, column := range columns {
+			for _, version := range tombstone.Last.GetTerms(column) {
+				if findWrite(removed.GetTerms(column), version.GetID()) < 0 {
+					removed.AddVersion(version)
+				}
+			}
+		}
+	}
 	return Row{Versions: c.renumberVersions(slices.DeleteFunc(removed.Versions, func(version Version) bool {
 		return !c.isUnmerged(&version) || !c.isDelivered(&version) || !isContent(version)
 	}))}

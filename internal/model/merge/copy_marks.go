@@ -240,12 +240,12 @@ func (r *Record) ListKeys() [][]byte {
 	return keys
 }
 
-// HasDeletedCopy reports whether the revert of a migration has deleted the row, and a commit that the revert had not seen has too. The
+// HasDeletedCopy reports whether the revert of a migration has deleted the row, and another commit has too, or has a pending deletion. The
 // row's original can be shown again. A resolution closes that conflict by writing the deletions again.
 func (r *Row) HasDeletedCopy() bool {
 	return slices.ContainsFunc(r.GetPresence(), func(version Version) bool {
 		return version.HasFlag(FlagDeletesCopy) && !version.HasFlag(FlagRowless) && version.isEffectiveDeletion() && version.Kind != commit.KindResolution
 	}) && slices.ContainsFunc(r.GetPresence(), func(version Version) bool {
-		return version.isEffectiveDeletion() && !version.HasFlag(FlagDeletesCopy) && (!version.HasFlag(FlagRowless) || version.HasFlag(FlagFolded))
+		return version.IsDeletion() && !version.HasFlag(FlagDeletesCopy) && (!version.HasFlag(FlagRowless) || version.HasFlag(FlagFolded))
 	})
 }

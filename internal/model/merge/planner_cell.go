@@ -179,6 +179,8 @@ func (p *Planner) writeAboveLosers(column *schema.Column, values []Version, isLo
 	})
 	if all := append(slices.Clip(values), demoted...); column.Group != "" || hasCompetingValues(column, all) {
 		values, demoted = all, nil // or else writeValues would write them as one
+	} else if column.Policy == schema.PolicyLatest && p.stamp.Kind == commit.KindRevert && priority == commit.Derived {
+		demoted = keepSettledOrder(column, all)[len(values):]
 	}
 	p.writeValues(column, values, priority)
 	for _, loser := range demoted {

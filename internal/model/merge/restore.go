@@ -75,14 +75,23 @@ func (d *Draft) canRestore(tombstone *Tombstone, showsEdits bool) bool {
 	if slices.ContainsFunc(d.table.Columns, lacksValue) || needsDroppedValues && slices.ContainsFunc(d.table.DroppedColumns, lacksValue) {
 		return false
 	}
-	// A surviving base does not include the terms that the deletion removed.
-	if !tombstone.IsComplete && len(d.row.GetTags()) == 0 && len(d.table.TermPositions) > 0 {
+	// A surviving base does not include the terms that the deletion removed, unless it belongs to another insert.
+	if !tombstone.IsComplete && (len(d.row.GetTags()) == 0 || d.row.hasCopyOfDeletedInsert()) && len(d.table.TermPositions) > 0 {
 		return false
 	}
 	// The edit of a collected insert would count as one of another.
 	known := (&Row{Versions: tombstone.inserts}).GetTags().Add(d.row.GetSeparatedTags()...)
 	return tombstone.IsComplete || len(known) == 0 || !slices.ContainsFunc(d.row.Versions, func(version Version) bool {
 		return isColumn(version.Column) && !known.Includes(version.getMarks().toTags(tagSubject))
+	})
+}
+
+// hasCopyOfDeletedInsert reports whether a commit has written an insert of the row again, concurrently with a deletion of that insert.
+func (r *Row) hasCopyOfDeletedInsert() bool {
+	return slices.ContainsFunc(r.GetPresence(), func(insert Version) bool {
+		return insert.isKeyWrite() && !insert.Origin.IsZero() && slices.ContainsFunc(r.GetPresence(), func(deletion Version) bool {
+			return deletion.isEffectiveDeletion() && slices.Contains(r.ListTagsOf(&deletion), insert.GetInsertTag())
+		})
 	})
 }
 

@@ -72,6 +72,7 @@ func (p *Planner) Revert(target *RevertTarget) error {
 		if err := p.revertTerms(row); err != nil {
 			return err
 		}
+		p.keepOutcomesShown(row)
 		p.alignGroupWrites()
 	}
 	p.revertSettledMoves(target)

@@ -17,8 +17,8 @@ func (p *Planner) isOlderWrite(version, written *Version) bool {
 		(p.stamp.Kind != commit.KindMerge && written.Kind != commit.KindMerge || version.Priority != commit.Direct)
 }
 
-// isHiddenByPrior reports whether prior would hide version without the reverted write, although the policy prefers version. They were in a conflict, or the
-// reverted commit has itself shown version by removing prior.
+// isHiddenByPrior reports whether prior would hide version without the reverted write, although the policy prefers version. They were in a conflict, version
+// is a merged write that had lost to prior, or the reverted commit has itself shown version by removing prior.
 func (p *Planner) isHiddenByPrior(column *schema.Column, version, prior *Version) bool {
 	if p.stamp.Kind != commit.KindRevert || !p.before.IsShown() || prior.isDrafted() || compareVersions(version, prior) < 0 {
 		return false
@@ -26,7 +26,8 @@ func (p *Planner) isHiddenByPrior(column *schema.Column, version, prior *Version
 	shown, isLatest := &p.before.GetRegister(column.ID)[0], column.Policy == schema.PolicyLatest
 	// A pending version that is newer than the reverted write can have replaced prior without superseding it.
 	wasInConflict := p.isExpected(shown) && version.competesWith(column, prior) && (version.Priority != commit.Pending || isLatest && version.Clock < shown.Clock)
-	if !wasInConflict && (!isLatest || p.getRelation(version) != relationKnown) {
+	hadLostToPrior := isLatest && p.isExpected(shown) && version.Kind == commit.KindMerge && version.Clock < shown.Clock
+	if !wasInConflict && !hadLostToPrior && (!isLatest || p.getRelation(version) != relationKnown) {
 		return false
 	}
 	return p.isShownAbove(column, prior, version)
@@ -155,6 +156,42 @@ func (p *Planner) writeAmongConcurrentValues(column *schema.Column, values []Ver
 	}
 }
 
+// keepOutcomesShown follows the rest of the revert of target in the selected row. Under max, an outcome is as late as its resolution, but its
+// copy only as late as its origin. Each greater value that had yielded to an outcome which the step has put back gets a clock before that copy.
+func (p *Planner) keepOutcomesShown(target *rowEffect) {
+	for _, outcome := range target.Superseded.Versions {
+		if !outcome.isOutcome() {
+			continue
+		}
+		column := FindColumn(p.table, outcome.Column)
+		if column == nil || column.Policy != schema.PolicyMax {
+			continue
+		}
+		index := slices.IndexFunc(p.getCell(column), func(version Version) bool { return version.Dot == p.stamp.Dot && version.isCopyOf(&outcome) })
+		if index < 0 {
+			continue
+		}
+		restored := p.getCell(column)[index]
+		hidden := slices.DeleteFunc(slices.Concat(p.before.GetRegister(column.ID), target.Superseded.GetRegister(column.ID)), func(version Version) bool {
+			return !version.yieldsTo(&outcome) || p.before.IsShown() && !p.hadLost(column, &version)
+		})
+		for _, exposed := range p.removeHighest(column, len(p.getCell(column)), func(version Version) bool {
+			return compareValues(column, &version, &restored) > 0 && !version.yieldsTo(&restored) &&
+				slices.ContainsFunc(hidden, func(original Version) bool { return version.isCopyOf(&original) })
+		}) {
+			exposed.IsComputed, exposed.Marks = false, exposed.getMarks().ReplaceSubject(greatestSubject).withClock(min(exposed.getWriteClock(), restored.getWriteClock()-1))
+			p.rewrite(exposed, commit.Pending)
+		}
+	}
+}
+
+// yieldsTo is mayBeReplaced for a register of v and other.
+func (v *Version) yieldsTo(other *Version) bool {
+	register := []Version{*v, *other}
+	sortVersions(register)
+	return v.mayBeReplaced(register)
+}
+
 // findSeenCommits records the writers of the row's other versions that target had seen, in the columns with the policy max where it superseded one.
 func (p *Planner) findSeenCommits(target *rowEffect) error {
 	p.seenCommits = p.seenCommits[:0]
@@ -175,9 +212,7 @@ func (p *Planner) findSeenCommits(target *rowEffect) error {
 
 // competesByValue reports whether prior would be shown beside other, a later write, without the reverted commit, provided that it is greater.
 func (p *Planner) competesByValue(prior, other *Version) bool {
-	register := []Version{*prior, *other}
-	sortVersions(register)
-	return !prior.mayBeReplaced(register) && (slices.Contains(p.seenCommits, other.Dot) || !p.mayDescendFrom(other, prior))
+	return !prior.yieldsTo(other) && (slices.Contains(p.seenCommits, other.Dot) || !p.mayDescendFrom(other, prior))
 }
 
 // mayDescendFrom reports whether version can have replaced the original of prior, directly or not. It has not if the row's history leads from it only

@@ -46,11 +46,12 @@ func (p *Planner) revertTerms(target *rowEffect) error {
 			last := filterGeneration(p.getTimeline().readLastValues(target.Dot), p.generation)
 			changed = decodeTerms(slices.Concat(target.Written.GetTerms(column), last.GetTerms(column)))
 		}
-		changed = slices.DeleteFunc(changed, func(t *term) bool { return t.updateCount == 0 || !target.wroteFirst(t.version) })
+		merged := p.readMergedLastTerms(column, target)
+		changed = slices.DeleteFunc(append(changed, merged...), func(t *term) bool { return t.updateCount == 0 || !target.wroteFirst(t.version) })
 		if slices.ContainsFunc(changed, p.mayLackRevisions) {
 			return ErrContentCollected
 		} else if returnsTerms {
-			p.returnTerms(column, slices.Concat(superseded, p.listTermsToReturn(column, target)))
+			p.returnTerms(column, slices.Concat(superseded, p.listRemovedTerms(column)))
 		} else if target.Written.findLiveVersion() == nil {
 			withdrawn := slices.DeleteFunc(slices.Clone(written), func(t *term) bool {
 				return t.kind != termAcceptance && (target.wroteFirst(t.version) || p.row.IsShown() && target.Kind != commit.KindResolution)
@@ -58,6 +59,11 @@ func (p *Planner) revertTerms(target *rowEffect) error {
 			p.supersede(func(version *Version) bool {
 				return version.Column == column.ID.GetTermRegister() && version.Dot == target.Dot && withdrawn.includesVersion(version)
 			})
+		}
+		for _, t := range merged { // the deletion that holds them is undone
+			if !p.readTerms(column).includesTerm(t) {
+				p.rewrite(*t.version, p.getMergedTermPriority())
+			}
 		}
 		group, inverted := changed.computeGroup(), changed
 		if p.proposeUndoneTotal(column, changed, target) {
@@ -68,6 +74,8 @@ func (p *Planner) revertTerms(target *rowEffect) error {
 			if prior := decodeTerms(superseded).findState(t); t.kind == termRevert && p.row.IsDeleted() && p.row.findVersion(t.version.GetReference()) >= 0 &&
 				t.version.Priority != commit.Pending && (prior == nil || prior.version.Priority == commit.Pending) {
 				priority = commit.Pending
+			} else if slices.Contains(merged, t) {
+				priority = p.getMergedTermPriority()
 			}
 			p.invertChange(column, t, group, priority)
 		}
@@ -90,21 +98,57 @@ func (p *Planner) mayLackRevisions(changed *term) bool {
 	return p.stored.IsDeleted() && !isUnseen && !p.getTimeline().GetRowTombstone(p.table, p.generation).IsComplete
 }
 
-// listTermsToReturn returns all that the deletions of the selected row have removed, except the last values of target if that is a merge.
-func (p *Planner) listTermsToReturn(column *schema.Column, target *rowEffect) []Version {
-	if !p.stored.IsDeleted() {
+// readMergedLastTerms returns the terms among the last values of target, if that is a merge, each with what it added to the node's terms.
+// Another commit can return them with the row, so the revert cancels them instead of omitting them.
+func (p *Planner) readMergedLastTerms(column *schema.Column, target *rowEffect) termList {
+	if target.Kind != commit.KindMerge || !target.Written.IsDeleted() {
 		return nil
 	}
-	tombstone := p.getTimeline().GetRowTombstone(p.table, p.generation)
-	return slices.DeleteFunc(tombstone.Last.GetTerms(column), func(version Version) bool { return version.Dot == target.Dot && target.Kind == commit.KindMerge })
+	timeline := p.getTimeline()
+	last := filterGeneration(timeline.readLastValues(target.Dot), p.generation)
+	merged := decodeTerms(last.GetTerms(column))
+	if len(merged) == 0 {
+		return nil
+	}
+	earlier, _ := timeline.loadValues(slices.DeleteFunc(timeline.listVersions(), func(version Version) bool {
+		return version.Column != column.ID.GetTermRegister() || version.Generation != p.generation || version.Clock >= target.Clock
+	}))
+	known := decodeTerms(earlier)
+	for _, t := range merged {
+		t.setChangeSince(known, merged)
+	}
+	return merged
+}
+
+// getMergedTermPriority returns the priority at which a term of readMergedLastTerms, or its inverse, opens no delete conflict.
+func (p *Planner) getMergedTermPriority() commit.Priority {
+	if p.row.IsDeleted() {
+		return commit.Pending
+	}
+	return commit.Derived
+}
+
+// listRemovedTerms returns the terms that the deletions of the selected row have removed, with those of the plan's earlier steps.
+func (p *Planner) listRemovedTerms(column *schema.Column) (removed []Version) {
+	if p.stored.IsDeleted() {
+		tombstone := p.getTimeline().GetRowTombstone(p.table, p.generation)
+		removed = slices.Clone(tombstone.Last.GetTerms(column))
+	} else if p.stamp.Kind == commit.KindRevert {
+		removed = slices.Clone(p.stored.GetTerms(column))
+	}
+	for _, last := range p.lastValues {
+		if last.Column == column.ID.GetTermRegister() && last.Generation == p.generation {
+			removed = append(removed, Version{Column: last.Column, Stamp: p.stamp, Value: last.Value, Annotation: last.Annotation})
+		}
+	}
+	return removed
 }
 
 // listKnownTerms returns the terms of the selected row, and those that its deletions have removed.
 func (p *Planner) listKnownTerms(column *schema.Column) []Version {
 	states := slices.Clone(p.row.GetTerms(column))
-	if p.row.IsDeleted() && p.stored.IsDeleted() {
-		tombstone := p.getTimeline().GetRowTombstone(p.table, p.generation)
-		states = append(states, tombstone.Last.GetTerms(column)...)
+	if p.row.IsDeleted() {
+		states = append(states, p.listRemovedTerms(column)...)
 	}
 	return states
 }

@@ -46,7 +46,7 @@ type Tombstone struct {
 func (t *Timeline) GetRowTombstone(table *schema.Table, generation uint32) Tombstone {
 	tombstone := Tombstone{Deletions: t.UnfoldDeletions(generation), IsComplete: true, generation: generation}
 	row := t.row.SelectRow(generation)
-	removed, discarded := t.collectRemoved(&tombstone)
+	removed, discarded, edits := t.collectRemoved(&tombstone)
 	tombstone.HasRetainedChildren = tombstone.HasRetainedChildren && !t.hasOtherDeletion(tombstone.writers[0])
 	t.addUndoneCauses(&tombstone, row)
 	tombstone.addCausesBeforeReturn(row)
@@ -54,11 +54,14 @@ func (t *Timeline) GetRowTombstone(table *schema.Table, generation uint32) Tombs
 	t.applyLastValues(&tombstone, &removed)
 	var terms []Version
 	if listTermColumns(table) != nil {
-		terms = tombstone.listRemovedTerms(row, slices.Concat(removed.Versions, discarded.Versions))
+		terms = tombstone.listRemovedTerms(row, slices.Concat(removed.Versions, discarded.Versions, edits))
 	}
 	// One resolution can have kept a row while another discarded its insertion.
 	if tombstone.IsComplete && len(removed.Versions) == len(removed.GetPresence()) && row.lacksColumnOf(table, &discarded) {
 		removed = discarded
+	}
+	for _, edit := range edits {
+		removed.AddVersion(edit)
 	}
 	presence := slices.Concat(selectGeneration(row.GetPresence(), generation), removed.GetPresence())
 	for _, version := range presence {
@@ -172,8 +175,8 @@ func (v *Version) mayHaveRemoved(generation uint32) bool {
 }
 
 // collectRemoved returns the versions of the row that its deletions removed. What a repeated deletion removed was hidden already, and was
-// discarded on purpose.
-func (t *Timeline) collectRemoved(tombstone *Tombstone) (removed, discarded Row) {
+// discarded on purpose. edits holds what a deletion removed from the row while another hid it: terms, and the merged writes of a branch.
+func (t *Timeline) collectRemoved(tombstone *Tombstone) (removed, discarded Row, edits []Version) {
 	generation := tombstone.generation
 	for pending := t.row.ListDeletionsOf(generation); len(pending) > 0; pending = pending[1:] {
 		deletion := pending[0]
@@ -186,6 +189,9 @@ func (t *Timeline) collectRemoved(tombstone *Tombstone) (removed, discarded Row)
 		repeated, own := superseded.ListDeletionsOf(generation), superseded.selectContent(generation)
 		if tombstone.HasRetainedChildren = isComplete && len(tombstone.writers) == 1; deletion.mayHaveRemoved(generation) {
 			if len(repeated)+len(own.GetPresence()) == 0 {
+				edits = append(edits, slices.DeleteFunc(own.Versions, func(version Version) bool {
+					return deletion.Kind != commit.KindMerge && !version.Column.IsTermRegister()
+				})...)
 				superseded, isComplete = t.inferRemoval(&deletion, generation)
 				repeated, own = superseded.ListDeletionsOf(generation), superseded.selectContent(generation)
 				tombstone.hasUnknownRemoval = tombstone.hasUnknownRemoval || !isComplete
@@ -199,11 +205,11 @@ func (t *Timeline) collectRemoved(tombstone *Tombstone) (removed, discarded Row)
 		}
 	}
 	if tombstone.hasUnknownRemoval { // that deletion can have removed newer values than the others
-		removed.Versions = slices.DeleteFunc(removed.Versions, func(version Version) bool { return isColumn(version.Column) })
+		removed.Versions, edits = slices.DeleteFunc(removed.Versions, func(version Version) bool { return isColumn(version.Column) }), nil
 	}
 	sortVersions(removed.Versions)
 	sortVersions(discarded.Versions)
-	return removed, discarded
+	return removed, discarded, edits
 }
 
 // hasOtherDeletion reports whether a commit other than writer has a current or retained deletion of any row of the record.
@@ -242,7 +248,7 @@ func (t *Timeline) addUndoneCauses(tombstone *Tombstone, row *Row) {
 }
 
 // inferRemoval is readSuperseded for a deletion without a record of the row: a deletion marker, or one that a merge or a revert
-// wrote beside another and that removed nothing.
+// wrote beside another and that removed no insert.
 func (t *Timeline) inferRemoval(deletion *Version, generation uint32) (removed Record, isComplete bool) {
 	if deletion.Clock > MaxMarkerChecksum {
 		return removed, deletion.Kind == commit.KindMerge || deletion.Kind == commit.KindRevert

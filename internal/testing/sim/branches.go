@@ -2,6 +2,7 @@ package sim
 
 import (
 	"context"
+	"maps"
 	"slices"
 
 	"github.com/stretchr/testify/require"
@@ -141,7 +142,9 @@ func (n *node) checkWorkKept(model branchModel, after *reference.State) {
 				base.Versions[id].IsShown() && slices.Equal(base.Versions[id].GetValue(work.Catalog.Tables[id.Table], column), values[position]) {
 				continue
 			}
-			require.True(n.t, after.Versions[id].HoldsValue(column, register[0].Value) || column.Policy == schema.PolicyMax,
+			// A conflict lists the value of an insert that the node has separated, which is in no column's register.
+			held := slices.DeleteFunc(slices.Concat(slices.Collect(maps.Values(after.Versions[id]))...), func(version reference.Version) bool { return version.Column != column.ID })
+			require.True(n.t, reference.Row{column.ID: held}.HoldsValue(column, register[0].Value) || column.Policy == schema.PolicyMax,
 				"%s: the branch's value of column %s of %s is lost", promiseDurability, column.Name, work.DescribeRow(id))
 		}
 	}

@@ -50,7 +50,7 @@ func TestPolicyIntentHistories(t *testing.T) {
 		0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20, 21, 22, 23, 438, 510, 548, 5000074, 5000820,
 		5000300, 5000486, 5000619, 11000082, 11000455, 11001724, 12001467, 12002628, 12002757, 12009478, 12019215, 12020341,
 		12027007, 12027168, 12028830, 12029031, 12029244, 12045200, 12047542, 12056002, 12056014, 12065691,
-		12074883, 21000508, 21014558, 21014768, 21018851, 31004968, 31102116, 31200827, 42024123, 42032314,
+		12074883, 21000508, 21014558, 21014768, 21018851, 31004968, 31102116, 31200827, 42024123, 42026480, 42032314, 42048736,
 	} {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) { requireNoFailure(t, surveyHistory(t, "policies", seed, nil)) })
 	}
@@ -64,9 +64,7 @@ func TestOpenIntentHistoriesStillFail(t *testing.T) {
 		seed     uint64
 		kind     string
 	}{
-		{"policies", 42026480, "inexact undo"},
 		{"policies", 42030240, "lost write"},
-		{"policies", 42048736, "inexact undo"},
 		{"keys", 31103328, "mixed group"},
 		{"mixed", 42045632, "lost key update"},
 		{"collisions", 33000075, "displaced edit"},

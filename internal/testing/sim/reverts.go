@@ -117,7 +117,8 @@ func (r *replica) checkEditsKept(dot causal.Dot, isEdit func(reference.RowID, re
 					continue
 				}
 				newRank := slices.IndexFunc(after.Versions[id][column], func(kept reference.Version) bool { return kept.ID == version.ID })
-				isRewritten := isLiveColumn && isHiddenAndHeld(table, table.Columns[position], version, row, after.Versions[id])
+				isRewritten := isLiveColumn && (isHiddenAndHeld(table, table.Columns[position], version, row, after.Versions[id]) ||
+					r.losesToLaterWrite(table.Columns[position], version, after.Versions[id]))
 				// A deletion takes effect at any rank, and an edit of the key's previous row at none.
 				isOfPreviousRow := version.Generation < row[commit.PresenceColumn][0].Generation
 				// An edit of a deleted row becomes one when the commit gives the key to a new row.
@@ -129,6 +130,21 @@ func (r *replica) checkEditsKept(dot causal.Dot, isEdit func(reference.RowID, re
 			}
 		}
 	}
+}
+
+// losesToLaterWrite reports whether, under the policy latest, after shows a revert's copy of a transaction's write that is later than version,
+// and holds a copy of version.
+func (r *replica) losesToLaterWrite(column *schema.Column, version reference.Version, after reference.Row) bool {
+	register := after[column.ID]
+	if column.Policy != schema.PolicyLatest || len(register) == 0 || register[0].Writer.Kind != commit.KindRevert {
+		return false
+	}
+	isLaterWrite := func(made *commit.Commit) bool {
+		return made.Dot == register[0].Origin && made.Kind == commit.KindWrite && made.Clock > version.Writer.Clock
+	}
+	return slices.ContainsFunc(r.commits, isLaterWrite) && slices.ContainsFunc(register[1:], func(held reference.Version) bool {
+		return held.Origin == cmp.Or(version.Origin, version.ID.Dot) && slices.Equal(held.Value, version.Value)
+	})
 }
 
 // isHiddenAndHeld reports whether version had lost in before, and after holds a pending copy of it under its author. A

@@ -40,32 +40,18 @@ func TestSumHistories(t *testing.T) {
 	runSeeds(t, 30, expectedPaths, runSumHistory)
 }
 
-// TestSumRegressions replays histories of TestSumHistories that undo one of two reverts of an update. The other must stay in effect.
+// TestSumRegressions replays histories of TestSumHistories that have failed.
 func TestSumRegressions(t *testing.T) {
 	t.Parallel()
-	for _, seed := range []uint64{485, 620, 684, 13000497, 32000025} {
+	for _, seed := range []uint64{485, 620, 684, 1061, 1124, 1356, 1436, 1457, 1461, 2323, 2676, 2728, 2872, 2977, 13000497, 32000025} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) { runSumHistory(t, seed) })
 	}
-}
-
-// TestOpenSumHistoriesStillFail replays the histories of journal/bugs/open-sum-history-failures.md, each of which is expected to fail.
-func TestOpenSumHistoriesStillFail(t *testing.T) {
-	t.Parallel()
-	requireFailure := func(seed uint64, run func(testing.TB)) {
-		recorder := &failureRecorder{TB: t}
-		recorder.runWithCleanups(func() { run(recorder) })
-		require.True(t, recorder.Failed(), "seed %d passes; if its bug is fixed, make it a regression seed", seed)
-	}
-	for _, seed := range []uint64{1061, 1124, 1356, 1436, 1457, 1461} {
-		requireFailure(seed, func(t testing.TB) { runSumHistory(t, seed) })
-	}
-	requireFailure(1067, func(t testing.TB) { runWorkload(t, 1067, workload.Policies) })
 }
 
 // TestPolicyRegressions replays histories of TestPolicyHistories that have failed.
 func TestPolicyRegressions(t *testing.T) {
 	t.Parallel()
-	for _, seed := range []uint64{95, 326, 7000024, 7000048, 7000094} {
+	for _, seed := range []uint64{95, 326, 1067, 2044, 2351, 2654, 7000024, 7000048, 7000094} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) { runWorkload(t, seed, workload.Policies) })
 	}
 }

@@ -145,7 +145,9 @@ func (r Row) hasDeleteConflict(table *schema.Table) bool {
 			IsEffectiveDeletion(version.Write) && !IsRowless(version.Write) && haveCommonTag(r.listSeenTags(version, tagSubject), r.listSeparatedTags()) ||
 			r.isPendingDeletionOfSeparatedRow(version) ||
 			hasFlag(version.Write, flagDeletesCopy) && version.Writer.Kind != commit.KindResolution &&
-				slices.ContainsFunc(presence, func(other Version) bool { return !hasFlag(other.Write, flagDeletesCopy) })
+				slices.ContainsFunc(presence, func(other Version) bool {
+					return !hasFlag(other.Write, flagDeletesCopy) && (!IsRowless(other.Write) || hasFlag(other.Write, flagFolded))
+				})
 	}) || len(r[commit.KeyColumn])+len(r[strayColumn]) > 0 || slices.ContainsFunc(table.Columns, func(column *schema.Column) bool {
 		return len(r[column.ID]) > 0 || slices.ContainsFunc(r[column.ID.GetTermRegister()], func(term Version) bool { return term.Priority != commit.Pending })
 	})

@@ -17,7 +17,7 @@ import (
 
 // The flags of a presence value, and the reserved subjects of marks.
 const (
-	flagTagged, flagDeleted, flagRowless, flagHasKey, flagRepeated, flagDeletesCopy, flagAffirmation = 1, 4, 8, 16, 64, 128, 256
+	flagTagged, flagDeleted, flagRowless, flagHasKey, flagFolded, flagRepeated, flagDeletesCopy, flagAffirmation = 1, 4, 8, 16, 32, 64, 128, 256
 
 	tagSubject, contentSubject, sourceSubject = 1<<32 - 9, 1<<32 - 2, 1<<32 - 1
 	restoreSubject, greatestSubject           = 1<<32 - 10, 1<<32 - 11
