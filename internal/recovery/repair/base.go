@@ -19,12 +19,15 @@ func (r *storeRepair) openClone() (isUsable bool, err error) {
 	}
 	r.target.Store, err = store.Open(r.Store)
 	if finding, isDamaged := errors.AsType[damage.Finding](err); isDamaged {
-		// An earlier start, or this one, can have rolled back the write-ahead log before it failed.
+		// An earlier start, or this one, can have rolled back the write-ahead log before it failed. The error can repeat that finding with another effect.
 		recorded, err := r.damaged.GetReplacement().ReadFindings()
-		recorded = slices.DeleteFunc(recorded, func(known damage.Finding) bool { return known.File == finding.File })
+		recorded = slices.DeleteFunc(recorded, func(known damage.Finding) bool {
+			return known.File == finding.File && known.Effect != damage.EffectRolledBack
+		})
 		for _, finding := range append(recorded, finding) {
 			r.addFinding(finding)
 		}
+		r.report.Problems = slices.Compact(r.report.Problems)
 		return false, err
 	} else if err != nil {
 		return false, err
