@@ -8,9 +8,13 @@
 
 **Rejected.** Deriving those nodes from the history of assignments needs no request, but in time gives each scope most of the cluster's nodes.
 
-**Cost.** A scope's downloads and requests name the nodes of its members' former scopes. The open case below can now also meet two of the colleagues.
+**Cost.** A scope's downloads and requests name the nodes of its members' former scopes.
 
-**Open.** The sync still fails if the colleague's base is no older, and it downloaded before that server's process saw the reassigned laptop. Its next download ends that. `reassigned_laptop_refuses_earlier_colleague.py` shows it.
-A complete fix would compare only the tails.
+**Second fix.** That set depended on the order of requests, and was lost in a restart. The operator tester, a model, showed that it stopped two laptops which had never moved, unlike format 4. The nodes now follow from the assignments,
+so a later base has all those of an earlier one. A former scope contributes only the nodes that it had at the move, which the moved laptop holds anyway; that avoids the rejected growth.
 
-**Tests.** `TestScopeGetsTheNodesThatAReassignedMemberHolds`, `reassigned_laptop_cannot_sync_with_colleague.py`.
+**Limit.** A node that joins the former scope after the move reaches the moved laptop only through a server that lacks the move. The first fix remains for that, with its dependence on the order of downloads.
+A complete fix would compare only the tails, but a tail's parents can be such nodes' commits.
+
+**Tests.** `TestScopeGetsTheNodesThatAReassignedMemberHolds`, `reassigned_laptop_cannot_sync_with_colleague.py`, `reassigned_laptop_refuses_earlier_colleague.py`,
+`reassignment_blocks_sync_of_other_laptops.py`, `reassignment_and_restart_block_sync_of_other_laptops.py`.

@@ -65,7 +65,11 @@ func (a *authors) hasWritten(cache epochScopes, dot causal.Dot) bool {
 // isAuthorNode reports whether the named node has written a commit in the scope.
 func (m *Membership) isAuthorNode(node string) bool { return m.authors.byNode[node] != nil }
 
-// IsScopeNode reports whether the named node has written in the scope, or is assigned to it.
-func (m *Membership) IsScopeNode(node string) bool {
-	return m.isAuthorNode(node) || m.assignments[node] == m.Name
+// ListScopeNodes returns the nodes that have written in the scope, and those of scope.Definitions.ListGraphNodes.
+func (m *Membership) ListScopeNodes() map[string]bool {
+	nodes := m.definitions.ListGraphNodes(m.Name)
+	for node := range m.authors.byNode {
+		nodes[node] = true
+	}
+	return nodes
 }

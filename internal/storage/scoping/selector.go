@@ -29,7 +29,7 @@ type Membership struct {
 	values      map[string]bool
 	pins        map[merge.RowID]merge.Tags // scope.Pin.Inserts
 	authors     *authors
-	assignments map[string]string
+	definitions *scope.Definitions
 	// For some tables, conflictingKeys has the result of findConflictingKeys, and parentKeys that of Selector.scanParentKeys.
 	conflictingKeys, parentKeys map[commit.TableID]map[string]bool
 }
@@ -44,7 +44,7 @@ func newMembership(view *store.View, rules *scope.Rules, definitions *scope.Defi
 	if err := definitions.CheckScope(name); err != nil {
 		return nil, err
 	}
-	m = &Membership{View: view, Rules: rules, Name: name, assignments: definitions.Assignments, values: rules.EncodeValues(definitions.Scopes[name]), pins: map[merge.RowID]merge.Tags{}}
+	m = &Membership{View: view, Rules: rules, Name: name, definitions: definitions, values: rules.EncodeValues(definitions.Scopes[name]), pins: map[merge.RowID]merge.Tags{}}
 	for _, pin := range definitions.Pins {
 		if pin.Scope != name {
 			continue

@@ -116,8 +116,9 @@ func (e *Exporter) startFromIndex(ctx context.Context, scopeName string, request
 	}
 	e.heldNodes.unite(scopeName, isHeld)
 	base := store.ScopeState{Name: scopeName, Cursor: delta.Cursor, Heads: d.view.GetHeads(), CommitCount: d.view.GetCommitCount(), Digest: d.view.GetCommitSet()}
+	isScopeNode := delta.ListScopeNodes()
 	for path := range d.view.GetPaths().IterateTips() {
-		if isHeld[path.Last.Node] || delta.IsScopeNode(path.Last.Node) {
+		if isHeld[path.Last.Node] || isScopeNode[path.Last.Node] {
 			base.Vector, base.VectorHashes = append(base.Vector, path.Last.GetTip()), append(base.VectorHashes, path.Last.Hash)
 		}
 	}
