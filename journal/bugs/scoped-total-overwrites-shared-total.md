@@ -38,9 +38,23 @@ for shared tables. Marking each read of a copy was rejected, since that refuses 
 
 It costs two refusals, if a trigger writes a shared table: of an insert whose key is a counter of a partial cursor's loop, and of a routine that loops over a partial copy by `MIN` or `EXISTS` instead of a cursor.
 
+**Sixth fix.** The operator tester, a model, found four more routes.
+
+| Route | Fix |
+|---|---|
+| One table of a cursor's join named a held owner, and exempted all. | Each partial table needs a fixed owner key or unique key, or a join by one to such a table. That now also applies to an aggregate. The first attempt missed the keys of index lookups, and refused valid joins. |
+| The first row of an ordered cursor | It is a total if no loop fetches the cursor, or once that is closed before its end. |
+| A `SELECT ... INTO` without a row left a default. | It counts as a cursor's end. After the lookup of a unique key, also in a subquery, only the variables' values are marked. |
+| `ROW_COUNT()` after a joined `UPDATE` or `DELETE` of a private table | It is traced as after an insert. |
+
+**Open.** `IF NOT EXISTS` on a unique key that only another scope has can guard a shared write (`test/knownbugs/testdata/open/scoped_totals`). Passing the mark through that condition would refuse a routine that looks up a chart number,
+inserts the new patient and a prescription, and lowers the stock. To the laptop, a new key and an outside one are the same. `TestWriteThatDependsOnlyOnTheScopeGivesFullNodesResult` has that routine.
+A loop that stops early in an ordered cursor can also write a shared table before it stops, since it is then a loop that may yet read all rows.
+
 **Not fixable either.** `SET total = 0` and then `total = total + 1` for each fetched row are the writes of a loop that restocks. A node-local table that another connection has filled is that node's own data:
 the same statement on a full node reads other rows, so it has no result to agree with.
 
 An `UPDATE` that changes no row because of a total is not refused; it commits nothing.
 
-**Test.** `TestWriteThatDependsOnOutsideRowsIsRefused`, `TestWriteThatDependsOnlyOnTheScopeGivesFullNodesResult`, `count_of_temporary_copy_overwrites_shared_total.py`, `cursor_count_reaches_shared_table_through_trigger.py`.
+**Test.** `TestWriteThatDependsOnOutsideRowsIsRefused`, `TestWriteThatDependsOnlyOnTheScopeGivesFullNodesResult`, `count_of_temporary_copy_overwrites_shared_total.py`, `cursor_count_reaches_shared_table_through_trigger.py`,
+`cursor_of_join_with_one_owner_overwrites_shared_total.py`, `first_row_of_ordered_cursor_overwrites_shared_maximum.py`, `select_into_of_outside_row_overwrites_shared_value.py`.

@@ -40,21 +40,34 @@ type PartialCursor struct {
 // TraceCursorQuery calls runQuery, and returns nil if the node has all rows of its result.
 func TraceCursorQuery(ctx *sql.Context, runQuery func()) *PartialCursor {
 	t := getTransaction(ctx)
+	opened := t.runCursorQuery(runQuery)
+	if opened != nil {
+		t.scopeReads.openCursors = append(t.scopeReads.openCursors, opened)
+	}
+	return opened
+}
+
+func (t *Transaction) runCursorQuery(runQuery func()) *PartialCursor {
 	enclosingDepth := t.scopeReads.queryDepth
 	t.scopeReads.queryDepth = t.ProcedureDepth + 1
 	runQuery()
 	if t.scopeReads.queryDepth = enclosingDepth; t.scopeReads.inLastQuery == nil {
 		return nil
 	}
-	opened := &PartialCursor{table: t.scopeReads.inLastQuery}
-	t.scopeReads.openCursors = append(t.scopeReads.openCursors, opened)
-	return opened
+	return &PartialCursor{table: t.scopeReads.inLastQuery}
 }
 
 // RecordFetch must precede the assignments of each FETCH.
 func (c *PartialCursor) RecordFetch(ctx *sql.Context, isAtEnd bool) {
 	if c.fetchCount, c.isAtEnd = c.fetchCount+1, isAtEnd; isAtEnd {
 		c.RecordTotal(ctx)
+	}
+}
+
+// RecordEarlyEnd makes the fetched values totals, as those of ORDER BY ... LIMIT are. It applies to an ordered cursor that is not read to its end.
+func (c *PartialCursor) RecordEarlyEnd(ctx *sql.Context) {
+	if c.fetchCount > 0 && !c.isAtEnd {
+		c.RecordFetch(ctx, true)
 	}
 }
 
@@ -73,6 +86,13 @@ func (c *PartialCursor) RecordTotal(ctx *sql.Context) {
 // getUnknownInputs returns inStatement with inCursorTotal. The latter does not apply in a trigger that the routine's statement has fired,
 // which gets only the variables that this statement reads.
 func (t *Transaction) getUnknownInputs() unknownResults {
+	unknown := t.getInputTotals()
+	unknown.add(unknownResults{forSharedTables: t.scopeReads.inputs.absentKey})
+	return unknown
+}
+
+// getInputTotals is getUnknownInputs without routineInputs.absentKey.
+func (t *Transaction) getInputTotals() unknownResults {
 	unknown := t.scopeReads.inStatement
 	unknown.add(unknownResults{forSharedTables: t.scopeReads.inputs.total})
 	if !t.Statement.IsNested || t.ProcedureDepth <= t.scopeReads.routineDepth {
@@ -89,7 +109,7 @@ func (s *Scan) isInCursorForHeldOwner(ctx *sql.Context) bool {
 		return false
 	}
 	fixed := listFixedColumns(ctx, root)
-	return slices.ContainsFunc(assignmentTracer{ctx: ctx}.listTables(root), func(read *table) bool {
+	return t.confinesAllTables(ctx, s.source.GetView(), root, fixed) && slices.ContainsFunc(assignmentTracer{ctx: ctx}.listTables(root), func(read *table) bool {
 		held, rule, err := t.provider.findScopeRule(s.source.GetView(), read.definition)
 		if err != nil || rule == nil || rule.Positions == nil {
 			return false

@@ -2,8 +2,10 @@ package backend
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/transform"
 
@@ -26,7 +28,9 @@ type queryInfoReads struct {
 type rowCountReads struct {
 	// inLastQuery is a table of which the last or running query can have found only a part, and inPreviousQuery one for the query before that.
 	inLastQuery, inPreviousQuery *schema.Table
-	// inLastCopy and inPreviousCopy are the same for ROW_COUNT() after an insert into a temporary or node-local table.
+	// isLastQueryByKey is the isCountedByKey of inLastQuery.
+	isLastQueryByKey bool
+	// inLastCopy and inPreviousCopy are the same for ROW_COUNT() after a write to a temporary or node-local table.
 	// After a write to a replicated table, ROW_COUNT() is the number of rows that change on all nodes.
 	inLastCopy, inPreviousCopy *schema.Table
 }
@@ -106,7 +110,7 @@ func SaveRowCountReads(ctx *sql.Context) (restore func()) {
 // PublishPartialCount applies the running statement's scans to FOUND_ROWS() or ROW_COUNT(). It must follow each nested statement, which resets that.
 func (t *Transaction) PublishPartialCount() {
 	if counted := t.Statement.scopeReads.partiallyCounted; counted != nil && t.Statement.IsQuery {
-		t.scopeReads.inLastQuery = counted
+		t.scopeReads.inLastQuery, t.scopeReads.isLastQueryByKey = counted, t.Statement.scopeReads.isCountedByKey
 	} else if counted != nil {
 		t.scopeReads.inLastCopy = counted
 	}
@@ -115,15 +119,29 @@ func (t *Transaction) PublishPartialCount() {
 // recordCountedScan follows the opening of a scan. A row count omits outside rows unless the scan is for owners or unique keys that the node has.
 func (s *Scan) recordCountedScan(ctx *sql.Context) error {
 	t, reads := s.transaction, &s.transaction.Statement.scopeReads
-	if !t.provider.isScoped || !t.Statement.IsQuery && reads.filledTable == nil || s.source == nil || reads.partiallyCounted != nil {
+	if !t.provider.isScoped || !t.Statement.IsQuery && reads.filledTable == nil && !reads.mayChangePrivateTable || s.source == nil || reads.partiallyCounted != nil {
 		return nil
 	}
 	counted, err := s.findPartiallyCountedTable(ctx)
 	if reads.partiallyCounted = counted; counted != nil && reads.filledTable != nil {
 		t.scopeReads.recordPartialCopy(getPrivateTableKey(reads.filledTable.branchName, reads.filledTable.definition), counted)
 	}
+	if into, isInto := reads.root.(*plan.Into); isInto && counted != nil {
+		t.recordUnassignedVariables(into, counted)
+	}
 	t.PublishPartialCount()
 	return err
+}
+
+// recordUnassignedVariables gives the variables of into the origin that they have if its query finds no row. An assignment replaces that.
+func (t *Transaction) recordUnassignedVariables(into *plan.Into, counted *schema.Table) {
+	for _, assigned := range into.IntoVars {
+		if variable, isUserVariable := assigned.(*expression.UserVar); isUserVariable {
+			origin := t.scopeReads.inVariables[strings.ToLower(variable.Name)]
+			origin.absentKey = counted
+			t.scopeReads.setVariableOrigin(variable.Name, origin)
+		}
+	}
 }
 
 // findPartiallyCountedTable returns the table whose outside rows the scan can lack, or nil.
@@ -142,6 +160,7 @@ func (s *Scan) findPartiallyCountedTable(ctx *sql.Context) (*schema.Table, error
 		}
 		isComplete := coverage == coverageComplete || coverage == coverageAnyOwner && s.isInCursorForHeldOwner(ctx)
 		if !isComplete || s.source.GetView().HasTailOfFormerScope() {
+			s.transaction.Statement.scopeReads.isCountedByKey = coverage == coverageAbsentKey
 			return s.table.definition, nil
 		}
 	}

@@ -48,13 +48,23 @@ type statementScopeReads struct {
 	assignsInsertID bool
 	// filledTable is the target of an insert into a temporary or node-local table.
 	filledTable *table
+	// mayChangePrivateTable is true for an UPDATE or DELETE with such a table, until it writes a replicated row.
+	mayChangePrivateTable bool
 	// partiallyCounted is a table whose outside rows can be missing from the statement's row count.
 	partiallyCounted *schema.Table
-	tests            map[commit.TableID]absenceTest
+	// isCountedByKey is true if that table's scan was for a unique key.
+	isCountedByKey bool
+	tests          map[commit.TableID]absenceTest
 	// incompleteTables lists those of tests that had a scan which a full node can answer with more rows.
 	incompleteTables []commit.TableID
 	// unknown applies to the statement's own writes, and lasting to what it stores in variables.
 	unknown, lasting unknownResults
+}
+
+// userVariableOrigin describes the last assignment of a user variable. absentKey is as in routineInputs.
+type userVariableOrigin struct {
+	totals    unknownResults
+	absentKey *schema.Table
 }
 
 // sessionScopeReads outlasts a statement.
@@ -65,7 +75,7 @@ type sessionScopeReads struct {
 	// isCall is true if that statement is a CALL, whose arguments can run as queries of their own.
 	isCall bool
 	// inVariables is keyed by the lowercase name of a user variable.
-	inVariables map[string]unknownResults
+	inVariables map[string]userVariableOrigin
 	// replacedNames has the variables that the running SET only assigns.
 	replacedNames []string
 	// inPrivateTables is unknownResults.forSharedTables for all temporary and node-local tables.
@@ -112,20 +122,32 @@ func (t *Transaction) IgnoreReplacedVariables(set *sqlparser.Set, submitted sqlp
 // RecordVariableRead must accompany each read of a user variable, also while a statement is planned.
 func (t *Transaction) RecordVariableRead(name string) {
 	if reads := &t.scopeReads; reads.inVariables != nil && !slices.Contains(reads.replacedNames, strings.ToLower(name)) {
-		reads.inStatement.add(reads.inVariables[strings.ToLower(name)])
+		origin := reads.inVariables[strings.ToLower(name)]
+		reads.inStatement.add(origin.totals)
+		reads.inputs.absentKey = cmp.Or(reads.inputs.absentKey, origin.absentKey)
 	}
 }
 
 // RecordVariableWrite must accompany each assignment of a user variable.
 func (t *Transaction) RecordVariableWrite(name string) {
-	reads, unknown := &t.scopeReads, t.getUnknownInputs()
-	if unknown.forSharedTables == nil {
-		delete(reads.inVariables, strings.ToLower(name))
+	t.scopeReads.setVariableOrigin(name, userVariableOrigin{t.getInputTotals(), t.scopeReads.inputs.absentKey})
+}
+
+// RecordUnassignedVariable is RecordVariableWrite for a target of TraceAssignedQuery.
+func RecordUnassignedVariable(ctx *sql.Context, name string) {
+	t := getTransaction(ctx)
+	t.RecordVariableRead(name)
+	t.RecordVariableWrite(name)
+}
+
+func (r *sessionScopeReads) setVariableOrigin(name string, origin userVariableOrigin) {
+	if origin == (userVariableOrigin{}) {
+		delete(r.inVariables, strings.ToLower(name))
 		return
-	} else if reads.inVariables == nil {
-		reads.inVariables = map[string]unknownResults{}
+	} else if r.inVariables == nil {
+		r.inVariables = map[string]userVariableOrigin{}
 	}
-	reads.inVariables[strings.ToLower(name)] = unknown
+	r.inVariables[strings.ToLower(name)] = origin
 }
 
 // canAssignResult reports whether a variable can receive a result of the running statement.
@@ -173,6 +195,8 @@ func TraceScopeReads(ctx *sql.Context, node sql.Node) error {
 			reads.filledTable = tracer.listTables(node.Destination)[0]
 		}
 		addLimitTest(node.Source)
+	case *plan.Update, *plan.DeleteFrom:
+		reads.mayChangePrivateTable = tracer.hasPrivateTable(node)
 	case *plan.SubqueryAlias:
 		addLimitTest(node.Child)
 	case *plan.GroupBy, *plan.Window:
@@ -246,7 +270,7 @@ func (t *Transaction) addAbsenceTests(ctx *sql.Context, query sql.Node, isAggreg
 		followsOwner := readsAll(rule.Positions) || readsAll(rule.Table.Primary.Positions) && (!isAggregated || isJoinedToChild)
 		tests[rule.Table.ID] = absenceTest{ignoresOwner: tests[rule.Table.ID].ignoresOwner || !followsOwner}
 		selectsOwners, hasConstantOwner := findOwnerSelection(fixed, held, rule)
-		isPerOwner, namesOwner = isPerOwner || selectsOwners, namesOwner || hasConstantOwner
+		isPerOwner, namesOwner = isPerOwner || selectsOwners, namesOwner || hasConstantOwner && t.confinesAllTables(ctx, opened.GetView(), query, fixed)
 	}
 	for id, test := range tests {
 		reads.addTest(id, absenceTest{isAggregated && !namesOwner, test.ignoresOwner || isAggregated && !isPerOwner})
@@ -284,6 +308,9 @@ func (s *Scan) recordScopeRead() error {
 		if err != nil {
 			return err
 		} else if coverage != coverageComplete {
+			if coverage == coverageAbsentKey && s.transaction.canAssignResult() {
+				s.transaction.scopeReads.inputs.absentKey = table
+			}
 			// A later insert of a key that was not found opens a conflict with the outside row.
 			ignoresOwner := coverage == coverageAbsentOwner || coverage == coverageAnyOwner && test.ignoresOwner
 			s.transaction.addIncompleteScan(table, absenceTest{test.totalsOwners, ignoresOwner})
@@ -389,6 +416,9 @@ func (w rowWriter) checkScopeReads(table *schema.Table, before []value.Value) er
 			session.recordPartialCopy(getPrivateTableKey(w.source.branchName, table), session.openCursors[0].table)
 		}
 		return nil
+	}
+	if reads.mayChangePrivateTable {
+		reads.mayChangePrivateTable, reads.partiallyCounted, session.inLastCopy = false, nil, nil
 	}
 	unknown := reads.unknown
 	unknown.add(t.getUnknownInputs())

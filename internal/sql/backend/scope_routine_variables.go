@@ -22,7 +22,10 @@ type routineVariableReads struct {
 // routineInputs describes the variables that a routine's running statement reads.
 type routineInputs struct {
 	// total is the table of a total in one of them, or in those of an enclosing statement or condition.
-	total        *schema.Table
+	total *schema.Table
+	// absentKey is a table in which the lookup of a unique key for one of them has found no row. It does not pass through a condition,
+	// since a routine inserts such a key, which then conflicts with the outside row.
+	absentKey    *schema.Table
 	hasVariables bool
 }
 
@@ -57,14 +60,42 @@ func TraceRoutineInputs(ctx *sql.Context, variables []*typing.Variable, run func
 // RecordRoutineVariableRead adds variable to the inputs of the running statement.
 func RecordRoutineVariableRead(ctx *sql.Context, variable *typing.Variable) {
 	if reads := &getTransaction(ctx).scopeReads; reads.origins != nil {
-		reads.inputs.total = cmp.Or(reads.inputs.total, reads.origins[variable].findTotal())
+		origin := reads.origins[variable]
+		reads.inputs.total, reads.inputs.absentKey = cmp.Or(reads.inputs.total, origin.findTotal()), cmp.Or(reads.inputs.absentKey, origin.inputs.absentKey)
 	}
+}
+
+// TraceRoutineCondition is TraceRoutineInputs for a condition and the branch that it selects.
+func TraceRoutineCondition(ctx *sql.Context, variables []*typing.Variable, evaluate func(), runBranch func() error) error {
+	reads := &getTransaction(ctx).scopeReads
+	enclosingKey := reads.inputs.absentKey
+	return TraceRoutineInputs(ctx, variables, func() error {
+		evaluate()
+		reads.inputs.absentKey = enclosingKey
+		return runBranch()
+	})
+}
+
+// TraceAssignedQuery calls runQuery. If that finds no row where a full node can find one, it adds this to the running statement's inputs, and returns true.
+// The caller then records a write of each variable that the query has left unchanged.
+func TraceAssignedQuery(ctx *sql.Context, runQuery func() (isEmpty bool)) bool {
+	t, isEmpty := getTransaction(ctx), false
+	partial := t.runCursorQuery(func() { isEmpty = runQuery() })
+	if partial == nil || !isEmpty {
+		return false
+	} else if t.scopeReads.isLastQueryByKey {
+		t.scopeReads.inputs.absentKey = partial.table
+	} else {
+		t.scopeReads.inputs.total = partial.table
+		partial.RecordTotal(ctx)
+	}
+	return true
 }
 
 // RecordRoutineVariableWrite must accompany each assignment of a parameter, local variable or field.
 func RecordRoutineVariableWrite(ctx *sql.Context, variable *typing.Variable) {
 	reads := &getTransaction(ctx).scopeReads
-	if len(reads.openCursors) == 0 && reads.inputs.total == nil {
+	if len(reads.openCursors) == 0 && reads.inputs.total == nil && reads.inputs.absentKey == nil {
 		delete(reads.origins, variable)
 		return
 	} else if reads.origins == nil {

@@ -12,6 +12,7 @@ import (
 	"meshdb/internal/model/schema"
 	"meshdb/internal/model/scope"
 	"meshdb/internal/model/value"
+	"meshdb/internal/storage/store"
 )
 
 // An aggregate over a table of which the node has a part is exact only if each of its results is for chosen owners. This file finds what chooses them.
@@ -19,8 +20,9 @@ import (
 // fixedColumn is a column that a query groups by, or requires to equal values that depend on none of its rows.
 type fixedColumn struct {
 	// source is nil if the column is of a derived table, and only its name is known.
-	source *table
-	name   string
+	source   *table
+	sourceID sql.TableId
+	name     string
 	// operands has those values. isConstant is true if they do not depend on an enclosing query either.
 	operands   []sql.Expression
 	isConstant bool
@@ -28,6 +30,17 @@ type fixedColumn struct {
 
 // querySources has the tables and derived tables of a query.
 type querySources map[sql.TableId]sql.Node
+
+func listQuerySources(ctx *sql.Context, query sql.Node) querySources {
+	sources := querySources{}
+	transform.InspectWithOpaque(ctx, query, func(_ *sql.Context, node sql.Node) bool {
+		if source, hasID := node.(plan.TableIdNode); hasID && source.Id() != 0 && sources[source.Id()] == nil {
+			sources[source.Id()] = node
+		}
+		return true
+	})
+	return sources
+}
 
 // resolveField returns the column that field passes on, through any derived tables, or false if it is computed or of an enclosing query.
 func (s querySources) resolveField(ctx *sql.Context, operand sql.Expression) (_ fixedColumn, isColumn bool) {
@@ -45,7 +58,7 @@ func (s querySources) resolveField(ctx *sql.Context, operand sql.Expression) (_ 
 		return fixedColumn{}, false
 	case source != nil && isTableScan(source):
 		if tables := (assignmentTracer{ctx: ctx}).listTables(source); len(tables) > 0 {
-			return fixedColumn{source: tables[0], name: field.Name()}, true
+			return fixedColumn{source: tables[0], sourceID: field.TableId(), name: field.Name()}, true
 		}
 		return fixedColumn{}, false
 	case isDerived:
@@ -61,13 +74,7 @@ func (s querySources) resolveField(ctx *sql.Context, operand sql.Expression) (_ 
 
 // listFixedColumns returns those of query, whose root can be an aggregate.
 func listFixedColumns(ctx *sql.Context, query sql.Node) (fixed []fixedColumn) {
-	tracer, sources := assignmentTracer{ctx: ctx}, querySources{}
-	transform.InspectWithOpaque(ctx, query, func(_ *sql.Context, node sql.Node) bool {
-		if source, hasID := node.(plan.TableIdNode); hasID && source.Id() != 0 && sources[source.Id()] == nil {
-			sources[source.Id()] = node
-		}
-		return true
-	})
+	tracer, sources := assignmentTracer{ctx: ctx}, listQuerySources(ctx, query)
 	containsField := func(operands []sql.Expression, mustBeInner bool) bool {
 		return slices.ContainsFunc(operands, func(operand sql.Expression) bool {
 			return tracer.containsExpression(operand, func(inspected sql.Expression) bool {
@@ -85,6 +92,12 @@ func listFixedColumns(ctx *sql.Context, query sql.Node) (fixed []fixedColumn) {
 	for _, grouped := range listGroupingKeys(ctx, query) {
 		addColumn(grouped, nil)
 	}
+	visitEqualities(ctx, query, addColumn)
+	return fixed
+}
+
+// visitEqualities calls addColumn for each expression that a condition of query requires to equal one of operands.
+func visitEqualities(ctx *sql.Context, query sql.Node, addColumn func(compared sql.Expression, operands []sql.Expression)) {
 	var addCondition func(sql.Expression)
 	addCondition = func(condition sql.Expression) {
 		switch condition := condition.(type) {
@@ -112,7 +125,64 @@ func listFixedColumns(ctx *sql.Context, query sql.Node) (fixed []fixedColumn) {
 		}
 		return true
 	})
-	return fixed
+}
+
+// listJoinedColumns returns, in both orders, the pairs of columns that a condition or an index lookup of query requires to be equal.
+func (s querySources) listJoinedColumns(ctx *sql.Context, query sql.Node) (pairs [][2]fixedColumn) {
+	addPair := func(column fixedColumn, operand sql.Expression) {
+		if other, isColumn := s.resolveField(ctx, operand); isColumn {
+			pairs = append(pairs, [2]fixedColumn{column, other}, [2]fixedColumn{other, column})
+		}
+	}
+	visitEqualities(ctx, query, func(compared sql.Expression, operands []sql.Expression) {
+		if column, isColumn := s.resolveField(ctx, compared); isColumn && len(operands) == 1 {
+			addPair(column, operands[0])
+		}
+	})
+	for id, source := range s {
+		if alias, isAlias := source.(*plan.TableAlias); isAlias {
+			source = alias.Child
+		}
+		lookup, isLookup := source.(*plan.IndexedTableAccess)
+		if tables := (assignmentTracer{ctx: ctx}).listTables(source); isLookup && len(tables) > 0 && !lookup.IsStatic() {
+			for index, key := range lookup.Expressions() {
+				name := lookup.Index().Expressions()[index]
+				addPair(fixedColumn{source: tables[0], sourceID: id, name: name[strings.IndexByte(name, '.')+1:]}, key)
+			}
+		}
+	}
+	return pairs
+}
+
+// confinesAllTables reports whether each partial table of query has its owner key or a unique key among fixed, or is joined by one to such a table.
+func (t *Transaction) confinesAllTables(ctx *sql.Context, view *store.View, query sql.Node, fixed []fixedColumn) bool {
+	sources, unconfined := listQuerySources(ctx, query), map[sql.TableId]*scope.Rule{}
+	var held *heldScope
+	for id, source := range sources {
+		if tables := (assignmentTracer{ctx: ctx}).listTables(source); isTableScan(source) && len(tables) > 0 {
+			if found, rule, _ := t.provider.findScopeRule(view, tables[0].definition); rule != nil && rule.Positions != nil { // the scan reports an error
+				held, unconfined[id] = found, rule
+			}
+		}
+	}
+	joined, confined := sources.listJoinedColumns(ctx, query), map[sql.TableId]bool{}
+	for previousCount := -1; len(unconfined) > 0 && previousCount < len(confined); {
+		previousCount = len(confined)
+		known := slices.Clone(fixed)
+		for _, pair := range joined {
+			if pair[1].source == nil || confined[pair[1].sourceID] {
+				known = append(known, pair[0])
+			}
+		}
+		for id, rule := range unconfined {
+			own := slices.DeleteFunc(slices.Clone(known), func(column fixedColumn) bool { return column.source != nil && column.sourceID != id })
+			if isPerOwner, _ := findOwnerSelection(own, held, rule); isPerOwner {
+				confined[id] = true
+				delete(unconfined, id)
+			}
+		}
+	}
+	return len(unconfined) == 0
 }
 
 // listGroupingKeys returns the GROUP BY or PARTITION BY expressions of node.

@@ -16,10 +16,18 @@ type cursor struct {
 	charge    operator.CacheCharge // of the result
 	// partial is nil unless the cursor is open, and its result can lack rows outside the node's scope.
 	partial *backend.PartialCursor
+	// isOrdered is true if query has ORDER BY, and isFetchedInLoop if a loop has a FETCH of it.
+	isOrdered, isFetchedInLoop bool
 }
 
 func (s scope) declareCursor(declared *sqlparser.DeclareCursor) *cursor {
 	created := &cursor{name: declared.Name, query: s.bindStatement(declared.SelectStmt)}
+	switch query := declared.SelectStmt.(type) {
+	case *sqlparser.Select:
+		created.isOrdered = len(query.OrderBy) > 0
+	case *sqlparser.SetOp:
+		created.isOrdered = len(query.OrderBy) > 0
+	}
 	s.recordError(s.cursors.addName(declared.Name, created, sql.ErrDeclareCursorDuplicate))
 	s.declaredCursors = append(s.declaredCursors, created)
 	return created
@@ -40,6 +48,9 @@ func releaseCursorsAfter(block step, cursors []*cursor) step {
 
 func (c *cursor) releaseRows(ctx *sql.Context) {
 	if c.partial != nil {
+		if c.isOrdered {
+			c.partial.RecordEarlyEnd(ctx)
+		}
 		c.partial.RecordClose(ctx)
 	}
 	c.remaining, c.partial = nil, nil
@@ -100,6 +111,9 @@ func (p *Program) traceInputs(tree sqlparser.Statement, traced step) step {
 
 func (s scope) compileFetch(fetch *sqlparser.FetchCursor) step {
 	source := s.findCursor(fetch.Name)
+	if source != nil && s.isInLoop {
+		source.isFetchedInLoop = true
+	}
 	var targets []target
 	for _, name := range fetch.Variables {
 		targets = append(targets, s.findTarget(name))
@@ -107,6 +121,9 @@ func (s scope) compileFetch(fetch *sqlparser.FetchCursor) step {
 	return func(running *execution) error {
 		if source.partial != nil {
 			source.partial.RecordFetch(running.ctx, len(source.remaining.Rows) == 0)
+			if source.isOrdered && !source.isFetchedInLoop {
+				defer source.partial.RecordEarlyEnd(running.ctx)
+			}
 		}
 		switch remaining := source.remaining; {
 		case remaining == nil:

@@ -41,8 +41,7 @@ func (s scope) compileResult(returned sqlparser.Expr) step {
 		return func(running *execution) error {
 			err := assign(running)
 			if errors.Is(err, errNoRowSelected) {
-				s.result.setValue(running.ctx, nil)
-				err = nil
+				s.result.Value, err = nil, nil
 			} else if errors.Is(err, errTooManyRows) {
 				err = sql.ErrExpectedSingleRow.New()
 			}

@@ -45,6 +45,7 @@ type scope struct {
 	conditions *namespace[sqlparser.DeclareCondition]
 	labels     *namespace[label]
 	handlers   *handlerList
+	isInLoop   bool
 }
 
 func newScope(program *Program) scope {

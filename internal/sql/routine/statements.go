@@ -129,7 +129,17 @@ func (e *execution) evaluateQuery(query sqlparser.Statement) (Result, error) {
 // newAssignment returns the step that assigns the only row of query to targets.
 func (p *Program) newAssignment(query sqlparser.Statement, targets ...target) step {
 	return p.traceInputs(query, func(running *execution) error {
-		switch result, err := running.evaluateQuery(query); {
+		var result Result
+		var err error
+		if backend.TraceAssignedQuery(running.ctx, func() bool {
+			result, err = running.evaluateQuery(query)
+			return err == nil && len(result.Rows) == 0
+		}) {
+			for _, unchanged := range targets {
+				unchanged.recordWrite(running.ctx)
+			}
+		}
+		switch {
 		case err != nil:
 			return err
 		case len(result.Columns) != len(targets):

@@ -18,6 +18,8 @@ import (
 // target is what SET, INTO, FETCH or an OUT parameter assigns to.
 type target interface {
 	assignValue(ctx *sql.Context, assigned any, source sql.Type) error
+	// recordWrite gives the target the origin of the running statement's inputs.
+	recordWrite(ctx *sql.Context)
 }
 
 // variable is a parameter, a local variable or a field.
@@ -36,6 +38,10 @@ func (v *variable) assignValue(ctx *sql.Context, assigned any, source sql.Type) 
 
 func (v *variable) setValue(ctx *sql.Context, converted any) {
 	v.Value = converted
+	v.recordWrite(ctx)
+}
+
+func (v *variable) recordWrite(ctx *sql.Context) {
 	backend.RecordRoutineVariableWrite(ctx, (*typing.Variable)(v))
 }
 
@@ -52,6 +58,8 @@ func (u userVariable) assignValue(ctx *sql.Context, assigned any, source sql.Typ
 	}
 	return ctx.SetUserVariable(ctx, string(u), stored.Value, stored.ValueType)
 }
+
+func (u userVariable) recordWrite(ctx *sql.Context) { backend.RecordUnassignedVariable(ctx, string(u)) }
 
 func (s scope) declareVariable(name string, declared sqlparser.ColumnType) *variable {
 	value.ResolveTimeType(&declared)

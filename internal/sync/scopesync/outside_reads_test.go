@@ -54,6 +54,11 @@ func defineCursorLoop(query, loopBody, finalStatement string) string {
 		loopBody + "; END LOOP; CLOSE c; " + finalStatement + "; END"
 }
 
+// defineProcedure returns a procedure loop_rows with the variable n, which is 0 at the start of body.
+func defineProcedure(body string) string {
+	return "CREATE PROCEDURE loop_rows() BEGIN DECLARE n INT DEFAULT 0; " + body + "; END"
+}
+
 func TestWriteThatDependsOnOutsideRowsIsRefused(t *testing.T) {
 	for _, scripts := range [][2]string{
 		{afterVisit + "UPDATE drugs SET total = (SELECT COUNT(*) FROM visits WHERE drug = NEW.drug) WHERE id = NEW.drug", insertVisit},
@@ -147,6 +152,21 @@ func TestWriteThatDependsOnOutsideRowsIsRefused(t *testing.T) {
 		{"", "CREATE TEMPORARY TABLE copied SELECT id FROM visits;\nSET @n = ROW_COUNT();\nUPDATE drugs SET total = @n + 5"},
 		{"CREATE PROCEDURE store_copied() BEGIN INSERT INTO copied SELECT id FROM visits; IF 1 THEN UPDATE drugs SET total = ROW_COUNT(); END IF; END",
 			copyVisits + ";\nCALL store_copied()"},
+		{defineCursorLoop("SELECT b.id FROM visits a JOIN visits b ON b.drug >= a.drug WHERE a.patient = 1", addOne, storeCount), callLoop},
+		{"", "SELECT COUNT(*) INTO @n FROM visits a JOIN visits b ON b.patient >= a.patient WHERE a.patient = 1;\nUPDATE drugs SET total = @n"},
+		{defineProcedure("DECLARE c CURSOR FOR SELECT id FROM visits ORDER BY id DESC; OPEN c; FETCH c INTO n; " + storeCount), callLoop},
+		{defineCursorLoop("SELECT id FROM visits ORDER BY id DESC", "LEAVE scan", "UPDATE patients SET total = v") + copyTotal, callLoop},
+		{defineProcedure("SELECT id INTO n FROM visits WHERE drug = 2; " + storeCount), callLoop},
+		{defineProcedure("SELECT id INTO n FROM visits WHERE drug = 2; IF n = 0 THEN "+storeInPatient+"; END IF") + copyTotal, callLoop},
+		{defineProcedure("DECLARE CONTINUE HANDLER FOR NOT FOUND SET n = 1; SELECT id INTO @v FROM visits WHERE drug = 2; " + storeCount), callLoop},
+		{defineProcedure("SELECT drug INTO n FROM visits WHERE id = 21; " + storeCount), callLoop},
+		{defineProcedure("SET n = COALESCE((SELECT drug FROM visits WHERE id = 21), 0); " + storeCount), callLoop},
+		{defineProcedure("SELECT drug INTO @n FROM visits WHERE id = 21"), callLoop + ";\nUPDATE drugs SET total = @n"},
+		{"CREATE FUNCTION get_drug(v INT) RETURNS INT READS SQL DATA RETURN (SELECT drug FROM visits WHERE id = v)", "UPDATE drugs SET total = get_drug(21)"},
+		{"", "SELECT id INTO @n FROM visits WHERE drug = 2;\nUPDATE drugs SET total = @n"},
+		{"", "SET @n = (SELECT drug FROM visits WHERE id = 21);\nUPDATE drugs SET total = @n"},
+		{"", "CREATE TEMPORARY TABLE copied SELECT id * 10 AS id, 0 AS n FROM drugs;\nUPDATE copied JOIN visits ON visits.id >= copied.id SET n = 1;\nSET @n = ROW_COUNT();\nUPDATE drugs SET total = @n"},
+		{"", "CREATE TEMPORARY TABLE copied SELECT id FROM drugs;\nDELETE copied FROM copied JOIN visits ON drug = copied.id;\nSET @n = ROW_COUNT();\nUPDATE drugs SET total = @n"},
 		{"", copyVisits + countCopy},
 		{"", copyVisits + " WHERE drug = 2" + countCopy},
 		{"", "CREATE TEMPORARY TABLE copied SELECT id FROM visits" + countCopy},
@@ -264,6 +284,20 @@ UNION ALL SELECT CONCAT_WS(' ', id, patient, note) FROM visits UNION ALL SELECT 
 		{defineCursorLoop("SELECT id FROM work", "INSERT INTO visits VALUES (v + 1, 1, 1, 'new')", "SET n = 0") + lowerStock, createWorkList + callLoop},
 		{"", createWorkList + "SELECT MIN(id) INTO @v FROM work;\nUPDATE visits SET note = 'first' WHERE id = @v;\nINSERT INTO audit (note) SELECT COUNT(*) FROM work"},
 		{"", createWorkList + "UPDATE drugs SET total = (SELECT patient FROM work WHERE id = 10)"},
+		{defineCursorLoop("SELECT r.id FROM results r JOIN visits v ON v.id = r.visit JOIN patients p ON p.id = v.patient WHERE v.patient = 1", addOne, storeCount), callLoop},
+		{defineCursorLoop("SELECT b.id FROM visits a JOIN visits b ON b.patient = a.patient JOIN drugs d ON d.id = b.drug WHERE a.patient = 1", addOne, storeCount), callLoop},
+		{defineCursorLoop("SELECT drug FROM visits WHERE note = 'cough' ORDER BY id", "UPDATE drugs SET total = total + 1 WHERE id = v", "SET n = 0"), callLoop},
+		{defineProcedure("DECLARE is_done INT DEFAULT 0; DECLARE c CURSOR FOR SELECT id FROM visits WHERE note = 'cough' ORDER BY id; DECLARE CONTINUE HANDLER FOR NOT FOUND SET is_done = 1; "+
+			"OPEN c; FETCH c INTO n; WHILE NOT is_done DO INSERT INTO visits VALUES (n + 1, 1, 1, 'new'); FETCH c INTO n; END WHILE") + lowerStock, callLoop},
+		{defineProcedure("DECLARE c CURSOR FOR SELECT id FROM visits WHERE patient = 1 ORDER BY id DESC; OPEN c; FETCH c INTO n; CLOSE c; " + storeCount), callLoop},
+		{defineProcedure("SELECT id INTO n FROM patients WHERE chart = 'N3'; IF n = 0 THEN INSERT INTO patients (id, clinic, chart) VALUES (3, 1, 'N3'); SET n = 3; END IF; "+
+			"INSERT INTO visits VALUES (11, n, 1, 'new'); UPDATE drugs SET total = total + 5") + lowerStock, callLoop},
+		{defineProcedure("SELECT id INTO @p FROM patients WHERE chart = 'N3'; IF @p IS NULL THEN INSERT INTO patients (id, clinic, chart) VALUES (3, 1, 'N3'); SET @p = 3; END IF; "+
+			"INSERT INTO visits VALUES (11, @p, 1, 'new')") + lowerStock, callLoop},
+		{defineProcedure("SELECT id INTO n FROM patients WHERE name = 'Ada'; INSERT INTO visits VALUES (11, n, 1, 'new'); "+storeCount) + lowerStock, callLoop},
+		{afterVisit + "BEGIN DECLARE n INT DEFAULT 0; SELECT id INTO n FROM visits WHERE patient = NEW.patient AND drug = 2; " + storeCount + "; END", insertVisit + ", (12, 1, 1, '')"},
+		{lowerStock[2:], "SELECT id INTO @p FROM patients WHERE name = 'Ada';\nINSERT INTO visits VALUES (11, @p, 1, 'new')"},
+		{"", createWorkList + "UPDATE visits JOIN work USING (id) SET note = 'listed';\nUPDATE drugs SET total = ROW_COUNT()"},
 		{"", copyVisits + " WHERE patient = 1" + countCopy},
 		{"", copyVisits + ";\nTRUNCATE copied;\nINSERT INTO copied SELECT id FROM drugs" + countCopy},
 		{"", createWorkList + "CREATE TEMPORARY TABLE copied SELECT id FROM drugs" + countCopy},
