@@ -1,7 +1,7 @@
 # Leads from audits and testers
 
 Audits and testers, all models, left these leads without a reproduction. A model then looked for each one's test, and tried the rest on running nodes. "Not reproduced" means only that the stated trial passed.
-Each open bug but the last three has a script in `test/knownbugs`. Leads about SQL expressions, accounts and memory are in their own entries.
+The README's known issues list those that are still open. Leads about SQL expressions, accounts and memory are in their own entries.
 
 | Lead | Outcome | Evidence |
 |---|---|---|
@@ -40,10 +40,10 @@ Each open bug but the last three has a script in `test/knownbugs`. Leads about S
 | A panic under the write lock blocks writers | [Fixed](bugs/panic-under-write-lock-blocks-writers.md) | `TestPanicUnderWriteLockBlocksNoLaterWriter` |
 | A dump does not load into MariaDB | Occurs; the manual says what to replace | With two collation names replaced, 10.11 loaded tables, a view, a trigger and a procedure. |
 | Statements of the manual contradict each other | Seven passages were corrected | Commit d78e21f; not checked again here |
-| `repair` without a peer commits a received edit again | [Open](bugs/repair-without-peer-repeats-received-edit.md) | The copy outranks a correction, in a conflict. |
-| Undoing a restore judges by clock | [Open](bugs/reverted-restore-depends-on-clock.md) | No value is lost. |
+| `repair` without a peer commits a received edit again | [Fixed](bugs/repair-without-peer-repeats-received-edit.md) | At first: the copy outranks a correction, in a conflict. |
+| Undoing a restore judges by clock | [Fixed](bugs/reverted-restore-depends-on-clock.md) | At first: no value is lost. |
 | One temporary name merges two nodes' tables or columns | [Open](bugs/shared-temporary-name-merges-tables.md) | A `schema` conflict holds the second rename. |
-| A bundle or state sync holds a large commit in memory | [Open](bugs/bundle-holds-large-commit-in-memory.md) | 1,014 MB for 300 MB |
-| Over 1,048,576 epochs block a first copy | [Open](bugs/epoch-count-limits-first-copy.md) | From reading; not run |
+| A bundle or state sync holds a large commit in memory | [Fixed](bugs/bundle-holds-large-commit-in-memory.md) | At first: 1,014 MB for 300 MB |
+| Over 1,048,576 epochs block a first copy | [Fixed](bugs/epoch-count-limits-first-copy.md) | At first: from reading; not run |
 | Two servers made no progress for 11 minutes | Unexplained | [Faults that could cause it](faulty-peers.md) were fixed; the run left no trace. In four later runs beside 5 or 24 laptops with a damaged table, each of 120 edits reached the other server within 6 s. |
 | Four of 640 nodes received up to 10% of commits twice | Unexplained, and not run again | [The runs](fleet-return-runs.md) |

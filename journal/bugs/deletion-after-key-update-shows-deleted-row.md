@@ -11,3 +11,5 @@ The record tester, a model, found it on running nodes. One node changed a row's 
 rows would then vanish. The deletion would have to record that its author had seen no competing update, and later inserts of its key would have to repeat that. This was not built.
 
 **Test.** `test/knownbugs/testdata/deletion_after_key_update_shows_deleted_row.py`, expected to fail.
+
+**State under format 5.** A model ran the removed script `deletion_after_key_update_shows_deleted_row.py` again, and the fault no longer shows.

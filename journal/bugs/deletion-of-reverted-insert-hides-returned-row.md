@@ -10,3 +10,5 @@ The record tester, a model, found it on running nodes. A server gave a deleted r
 the same version, and it stands for both deletions. To tell them apart, each deletion under a reused key would have to name its insert, which a deletion marker has no room for.
 
 **Test.** `test/knownbugs/testdata/deletion_of_reverted_insert_hides_returned_row.py`, expected to fail.
+
+**State under format 5.** A model ran the removed script `deletion_of_reverted_insert_hides_returned_row.py` again, and the fault no longer shows.

@@ -6,6 +6,7 @@
 
 **Fix.** A row with different values and owners from two untagged inserts is in no scope until it is resolved. An edit that is concurrent with a row's only, untagged insert is withheld.
 
-**Open.** Both rules need the insert's own value beside the other. Once edits have superseded every such value, nothing tells the patients apart.
+**Open.** Both rules need the insert's own value beside the other. Once edits have superseded every such value, nothing tells the patients apart (`edited_collision_of_format_3_reaches_other_scope.py`).
+A model reproduced it on running nodes, and had no time for a fix.
 
 **Test.** The scripts `format_3_collision_opens_both_patients` and `format_3_reused_key_discloses_edit_of_earlier_patient`.

@@ -10,3 +10,6 @@ with a further role, because the deletions of the first migration name its own t
 **Cost.** An insert into a table that resembles an older one reads up to two more rows, or more if the tables' names contain each other. The marks are not inherited for a key that was reused or updated.
 
 **Tests.** `TestApplicationsCopyIsThatOfItsOriginal`, `TestSecondCopyHidesADeletedRow`.
+
+**Open.** A copy under other keys, or with mostly other values, has no mark, so that of a deleted row is shown (`converted_copy_shows_deleted_row.py`). A `schema` conflict on the dropped table
+lists the deletion. No fix was tried.

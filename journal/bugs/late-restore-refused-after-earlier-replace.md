@@ -17,3 +17,5 @@ of the removed children in the parent's deletion decides it, but [made every suc
 **Test.** `internal/testing/sim/testdata/repeated_restores` and `late_restores`.
 
 **Cost.** A restore that would otherwise be refused reads the arrival records, and scans the log's headers once for each surviving edit and key reuse. Speed was not measured.
+
+**State under format 5.** A model ran the removed script `late_restore_refused_after_missed_replace.py` again, and the fault no longer shows.

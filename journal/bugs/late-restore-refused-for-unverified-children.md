@@ -21,3 +21,5 @@ allows 16. A mark in each child's deletion has the same cost.
 A reviewer, a model, who did not write the change, confirmed two changed scenarios. In `restores`, the parent now returns with its referral, and the refusals for a missing child remain.
 `collected_prior_values` keeps its refusals under `DECIMAL` keys; with the former `INT` keys, the restore shows the reference and conflict that full history gives. The reference rightly takes the new mark
 for no parent's. The first form stays open for references without marks, so `late_restore_refused_for_set_null_child.py` is expected to fail with a `DECIMAL` key.
+
+**State under format 5.** A model ran the removed script `late_restore_refused_for_set_null_child.py` again, and the fault no longer shows.

@@ -9,3 +9,5 @@ A tester of the fix for children under the wrong kept parent, a model, found it 
 There was no time for an attempt. The fix stays, because a child under another patient is worse.
 
 **Test.** Expected to fail: `merge_detaches_child_after_refreshed_parent_value.py`, `merge_detaches_child_after_parent_group_edit.py`.
+
+**State under format 5.** A model ran the removed scripts `merge_detaches_child_after_parent_group_edit.py` and `merge_detaches_child_after_refreshed_parent_value.py` again, and the fault no longer shows.

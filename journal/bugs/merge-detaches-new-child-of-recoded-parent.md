@@ -8,3 +8,5 @@ the visit detached with no conflict. So it does if the branch added the referenc
 **Cause,** from reading the code. `addViewReference` does not know the value that the parent had at the branch's base.
 
 No fix was attempted. `merge_detaches_new_child_of_recoded_parent.py` in `test/knownbugs` shows it.
+
+**State under format 5.** A model ran the removed script `merge_detaches_new_child_of_recoded_parent.py` again, and the fault no longer shows.

@@ -10,3 +10,5 @@ The node keeps the parent, and changes the child's reference. The copy under the
 **Fix.** Open. Without that exclusion, a copy got back the parent from which the node had detached the child.
 
 **Test.** `test/knownbugs/testdata/merge_detaches_repointed_copy_of_child.py`, which is expected to fail.
+
+**State under format 5.** A model ran the removed script `merge_detaches_repointed_copy_of_child.py` again, and the fault no longer shows.

@@ -10,3 +10,5 @@ The rules tester, a model, found it on running nodes. A branch deletes a row and
 Keeping the node's key update, with the branch's deletion pending in the first row's generation, showed both rows. But the conflict then held the other row's values, and `delete` deleted nothing.
 
 **Test.** `merge_hides_edited_row_whose_key_branch_reused.py`, expected to fail.
+
+**State under format 5.** A model ran the removed script `merge_hides_edited_row_whose_key_branch_reused.py` again, and the fault no longer shows.

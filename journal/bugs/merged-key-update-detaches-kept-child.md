@@ -7,3 +7,5 @@ The history tester, a model, found it on running nodes. A merge keeps a deleted 
 **Cause,** from reading the code. The row under the new key has the branch's NULL, and the old key's deletion supersedes the pending version.
 
 No fix was attempted. `merged_key_update_detaches_kept_child.py` in `test/knownbugs` shows it.
+
+**State under format 5.** A model ran the removed script `merged_key_update_detaches_kept_child.py` again, and the fault no longer shows.

@@ -11,3 +11,5 @@ exempted the row, although an earlier one existed too.
 
 **Cost.** That of the marks. The row is still shown if the deleting node already had the new table, since its `DELETE` can then be the migration's own: two nodes that each copy a part and
 empty the old table write the same marks. `deletion_before_own_copy_shows_moved_row.py` is expected to fail.
+
+**State under format 5.** A model ran the removed script `deletion_before_own_copy_shows_moved_row.py` again, and the fault no longer shows.

@@ -12,3 +12,5 @@ are no copies, and an orphan of a reloaded table whose parent is then inserted w
 
 A `repair` gives salvaged commits new IDs, which a copy's recorded snapshot lacks, so a later drop lists their writes needlessly. Adding the new IDs would be wrong: salvaged commits form one path, and a snapshot with one of
 them includes each earlier one, also a write that the copy had missed.
+
+The scripts in `test/knownbugs/testdata/open/migration_conflicts` show these four on running nodes.

@@ -1,6 +1,7 @@
 # Shapes that the fixes of format 5 do not reach
 
-A tester, a model, reproduced these on running nodes. 2acaf1fc has each but the last. No fix was tried, and the causes are inferred, not traced. The scripts are in `test/knownbugs/testdata/open`.
+A tester, a model, reproduced these on running nodes. 2acaf1fc has each but the last. The causes are inferred, not traced. All but the last have been fixed since, and their scripts are in
+`test/knownbugs/testdata/fixed`. The first column has the directory in which each script was open.
 
 | Directory | Shape | Probable cause |
 |---|---|---|

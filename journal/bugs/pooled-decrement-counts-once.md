@@ -9,3 +9,6 @@ The manual stated it as a limit, and a reviewer, a model, listed it as a lost up
 **Cost.** Two nodes that set such a cell to the same number on purpose get an `update` conflict between equal values. Different numbers conflicted already.
 
 **Test.** `TestNumberThatAnotherConnectionReadIsComputed`.
+
+**Open.** A restart between the read and the write loses that memory, and a read on another node never enters it. The decrements then count once, without a conflict
+(`decrement_read_before_restart_counts_once.py`). The writing node sees what it sees of a repeated backfill. Storing the memory would cover a restart, and was not tried.

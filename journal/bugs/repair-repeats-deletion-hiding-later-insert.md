@@ -12,3 +12,5 @@ after a concurrent `REPLACE` whenever the original was never sent, which is the 
 That needs the commit set in each fold and join, as does [the repeated edit](repair-without-peer-repeats-reverted-edit.md).
 
 `repair_repeats_deletion_hiding_later_insert.py` in `test/knownbugs` shows it.
+
+**State under format 5.** A model ran the removed script `repair_repeats_deletion_hiding_later_insert.py` again, and the fault no longer shows. After `repair --allow-partial`, the later insert stays shown.

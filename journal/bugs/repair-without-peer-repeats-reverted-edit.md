@@ -10,3 +10,5 @@ A commit that withdraws the copy once the original arrives would be the first ro
 `repair_without_peer_repeats_reverted_edit.py` in `test/knownbugs` shows it.
 
 **Failed attempt.** A prototype wrote the copies with the priority of reverts and merges. The script still showed the reverted value, in a conflict, so it was discarded.
+
+**State under format 5.** A model ran the removed script `repair_without_peer_repeats_reverted_edit.py` again, and the fault no longer shows.

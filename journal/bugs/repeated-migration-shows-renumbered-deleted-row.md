@@ -11,3 +11,5 @@ conflicts. Format 2 has it too.
 record a later deletion or copy, so the rule must follow the row's moves in the old table. A change at any of those keys must then check the copy again. That was not built.
 
 **Test.** `test/knownbugs/testdata/repeated_migration_shows_renumbered_deleted_row.py`, expected to fail.
+
+**State under format 5.** A model ran the removed script `repeated_migration_shows_renumbered_deleted_row.py` again, and the fault no longer shows.

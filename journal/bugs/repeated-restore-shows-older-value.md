@@ -9,3 +9,5 @@ A fuzzer that compares histories with and without `gc` found it in one of 1,800 
 There was no time for an attempt.
 
 **Test.** `repeated_restore_shows_older_value.py`, expected to fail.
+
+**State under format 5.** A model ran the removed script `repeated_restore_shows_older_value.py` again, and the fault no longer shows.

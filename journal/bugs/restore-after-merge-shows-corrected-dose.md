@@ -23,3 +23,7 @@ statements on a node, a late node that gets only the marker cannot restore the r
 
 A reviewer, a model, who did not write the change, confirmed that the reference skips last values: they are no versions of the row, and every other write with that flag is pending.
 On running nodes, last values that a retype had made unfit were restored into `schema` conflicts, and `verify` passed.
+
+**State under format 5.** A model ran the shapes again. `restore` now shows the correction of a referenced value, and that of a row which the branch replaced or the node gave another key.
+It still shows the earlier value, with the correction in no conflict, if the node deleted the row too (`restore_shows_value_that_branch_corrected.py`), and after the revert of the
+merge's revert (`restore_after_repeated_merge_shows_corrected_value.py`). There was no time for a fix.

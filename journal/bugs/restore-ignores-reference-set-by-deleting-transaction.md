@@ -9,3 +9,5 @@ and deletes both under `ON DELETE SET NULL`. Restoring Ann gives her the visit. 
 
 No fix was tried. The transaction would have to keep that reference, and write it after its NULL as a merge does.
 `restore_ignores_reference_set_by_deleting_transaction.py` in `test/knownbugs` shows it.
+
+**State under format 5.** A model ran the removed script `restore_ignores_reference_set_by_deleting_transaction.py` again, and the fault no longer shows.

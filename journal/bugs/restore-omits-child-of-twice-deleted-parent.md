@@ -10,3 +10,5 @@ The node deletes it too. After the merge, `restore` leaves the child detached, w
 **Fix.** Open, and not attempted. `removesStoredRow` would have to identify the row that the node's deletion removed.
 
 **Test.** `test/knownbugs/testdata/restore_omits_child_of_twice_deleted_parent.py`, which is expected to fail.
+
+**State under format 5.** A model ran the removed script `restore_omits_child_of_twice_deleted_parent.py` again, and the fault no longer shows. The visit returns to its patient, under her last key.

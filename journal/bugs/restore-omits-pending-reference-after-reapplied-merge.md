@@ -8,3 +8,5 @@ Restoring Ann leaves the visit detached.
 **Cause,** from reading the code. `addPendingDetachments` accepts only a merge's NULL, not a revert that wrote it again.
 
 No fix was attempted. `restore_omits_pending_reference_after_reapplied_merge.py` in `test/knownbugs` shows it.
+
+**State under format 5.** A model ran the removed script `restore_omits_pending_reference_after_reapplied_merge.py` again, and the fault no longer shows.

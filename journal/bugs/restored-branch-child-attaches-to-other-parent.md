@@ -11,3 +11,5 @@ changed rows at empty keys.
 **Fix.** None was attempted, for lack of time.
 
 **Test.** `test/knownbugs/testdata/restored_branch_child_attaches_to_other_parent.py`, expected to fail.
+
+**State under format 5.** A model ran the removed script `restored_branch_child_attaches_to_other_parent.py` again, and the fault no longer shows.

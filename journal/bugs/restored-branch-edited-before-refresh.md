@@ -14,3 +14,5 @@ needs a merge of the branch as of an earlier commit.
 `test/knownbugs/testdata/restored_branch_edit_opens_needless_conflict.py`, expected to fail.
 
 **Cost.** Those conflicts. No format changed.
+
+**State under format 5.** A model ran the removed script `restored_branch_edit_opens_needless_conflict.py` again, and the fault no longer shows.

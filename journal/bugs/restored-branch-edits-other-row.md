@@ -14,3 +14,5 @@ The developer, a model, found this while testing the fix, and made no further at
 `test/knownbugs/testdata/restored_branch_edit_shows_on_row_inserted_after_refresh.py`, expected to fail.
 
 **Cost.** If another node concurrently gave the key to a row with another identity, the edit conflicts too. No format changed.
+
+**State under format 5.** A model ran the removed script `restored_branch_edit_shows_on_row_inserted_after_refresh.py` again, and the fault no longer shows.

@@ -9,3 +9,5 @@ A tester of [the fix that caused it](restored-branch-edits-other-row.md), a mode
 There was no time for an attempt. The fix stays, because an edit on another patient is worse.
 
 **Test.** `restored_branch_insert_is_hidden_by_own_deletion.py`, expected to fail.
+
+**State under format 5.** A model ran the removed script `restored_branch_insert_is_hidden_by_own_deletion.py` again, and the fault no longer shows.

@@ -9,3 +9,5 @@ A model that read the manual against the code found it on running nodes. The rep
 **Considered.** A higher generation for the returning row would hide the replacement too, also where it is shown now. This was not built.
 
 **Test.** `returning_key_update_shows_replaced_row.py`, expected to fail.
+
+**State under format 5.** A model ran the removed script `returning_key_update_shows_replaced_row.py` again, and the fault no longer shows.

@@ -6,6 +6,7 @@
 
 **Fix.** One that is older than the drop keeps its meaning.
 
-**Open.** Nothing marks a reference that is written while the constraint is dropped, so it follows whichever row has the key.
+**Open.** Nothing marks a reference that is written while the constraint is dropped, so it follows whichever row has the key (`reference_without_constraint_reaches_other_scope.py`).
+A model reproduced it on running nodes, and had no time for a fix.
 
 **Test.** `TestReusedKeyBringsNoChildrenWhileConstraintIsDropped`.

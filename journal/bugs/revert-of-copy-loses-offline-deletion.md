@@ -14,3 +14,5 @@ still shown. That satisfies the script without applying the deletion, so it was 
 A fix needs a merge rule that hides a row of one live table for a deletion in another, or a resolution that deletes the original. Copies without a mark, or under other keys, do not identify it.
 
 `revert_of_copy_loses_offline_deletion.py` in `test/knownbugs` shows it.
+
+**State under format 5.** A model ran the removed script `revert_of_copy_loses_offline_deletion.py` again, and the fault no longer shows.

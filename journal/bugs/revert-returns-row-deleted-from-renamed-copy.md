@@ -9,3 +9,5 @@ The operator tester, a model, found it on running nodes. The migration renamed t
 There was no time for an attempt.
 
 **Test.** `revert_returns_row_deleted_from_renamed_copy.py`, expected to fail.
+
+**State under format 5.** A model ran the removed script `revert_returns_row_deleted_from_renamed_copy.py` again, and the fault no longer shows. The revert is refused.

@@ -11,3 +11,5 @@ The merge tester, a model, found it on running nodes. A server replaced a row an
 generation. The presence would have to name the generation that it resumes, and every rule that compares generations would have to follow it. That was not built.
 
 **Test.** `test/knownbugs/testdata/reverted_replace_hides_offline_edit.py`, expected to fail.
+
+**State under format 5.** A model ran the removed script `reverted_replace_hides_offline_edit.py` again, and the fault no longer shows.

@@ -10,6 +10,7 @@
 
 **Cost.** A table with a tied key to a `UNIQUE` column, or to a `shared` or `full_only` table that leads to the root, is `full_only` until an administrator names its owner key.
 
-**Open.** Concurrency is recorded only among one table's keys. A key whose parent gets its own key to the root concurrently still ranks by clock.
+**Open.** Concurrency is recorded only among one table's keys. A key whose parent gets its own key to the root concurrently still ranks by clock (`concurrent_key_of_parent_selects_owner_by_clock.py`).
+A model reproduced it on running nodes, and had no time for a fix.
 
 **Test.** `TestMigrationNeverSelectsAnotherOwnerKey`, `TestRandomMigrationsNeverFollowSecondForeignKey`, `TestConcurrentForeignKeysWithholdTable`.

@@ -10,6 +10,6 @@ so a server that had those already never learned of the proof.
 and stores the answer. Announcements alone fail after a partition, and searches alone fail once the first server is destroyed. A search costs a query in each direction of
 each link between servers; that is unmeasured at scale. Proofs in every offer were rejected: each start of a laptop would hash all its photos.
 
-**Open.** Scoped nodes cannot read a reference that a scoped node wrote with `--allow-missing-values`, since it has no proof.
+A reference that a scoped node wrote with `--allow-missing-values` has no proof, and needed [a later fix](server-refuses-values-of-a-scope.md).
 
 **Test.** `TestValueSyncReplicatesLaterSuppliers`.

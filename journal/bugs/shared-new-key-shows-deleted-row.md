@@ -10,3 +10,5 @@ deleted row that other key. The deleted row's values are shown, in `update` conf
 **Considered.** The key update could rank its values below a concurrent insert's. A later edit of the moved row would still outrank that insert, and so be shown on the other row. This was not built.
 
 **Test.** `shared_new_key_shows_deleted_row.py`, expected to fail.
+
+**State under format 5.** A model ran the removed script `shared_new_key_shows_deleted_row.py` again, and the fault no longer shows.

@@ -14,3 +14,5 @@ A branch merge writes no presence on a shown row, so it still opens no such conf
 measured.
 
 **Open.** `test/knownbugs/testdata/branch_merge_collapses_equal_rows.py` shows what remains, and is expected to fail.
+
+**State under format 5.** A model ran the removed script `branch_merge_collapses_equal_rows.py` again, and the fault no longer shows.

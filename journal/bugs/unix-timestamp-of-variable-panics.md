@@ -11,3 +11,5 @@ The syntax tester, a model, found it on running nodes. The statement failed with
 **Cost.** Not measured.
 
 **Open.** The fix covers only variables. A subquery still fails: `test/knownbugs/testdata/unix_timestamp_of_subquery_fails.py`, expected to fail.
+
+**State under format 5.** A model ran the removed script `unix_timestamp_of_subquery_fails.py` again, and the fault no longer shows.
