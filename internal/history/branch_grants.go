@@ -10,20 +10,20 @@ import (
 	"meshdb/internal/model/schema"
 )
 
-// GrantCoverage tells whether a privilege on one object of a node applies to what a branch has under its name.
+// GrantCoverage tells whether a privilege on one present object applies to what a branch or an earlier state has under its name.
 type GrantCoverage struct {
-	Node, Branch *schema.Catalog
-	// HasPrivilege answers for the node, and takes an empty table for the whole database.
+	Present, Other *schema.Catalog
+	// HasPrivilege answers for the present names, and takes an empty table for the whole database.
 	HasPrivilege func(database, table string) bool
 }
 
-// CoversTable takes a table or view. It is false for one that the node has replaced, or has renamed unless HasPrivilege accepts its present name.
+// CoversTable takes a table or view. It is false for one that was replaced, or renamed unless HasPrivilege accepts its present name.
 func (c GrantCoverage) CoversTable(databaseName, name string) bool {
-	database := c.Branch.GetDatabase(databaseName)
+	database := c.Other.GetDatabase(databaseName)
 	if database != nil && database.GetObject(schema.ObjectView, name) != nil {
 		return c.coversDefinition(database, database.GetObject(schema.ObjectView, name), map[*schema.StoredObject]bool{})
 	}
-	for _, table := range c.Branch.Tables { // the past and the conflicts of a dropped table have its last name
+	for _, table := range c.Other.Tables { // the past and the conflicts of a dropped table have its last name
 		if strings.EqualFold(table.Name, name) && strings.EqualFold(table.DatabaseName, databaseName) &&
 			(table.Drop == nil || database == nil || database.GetTable(name) == nil) && !c.coversStoredTable(table) {
 			return false
@@ -33,27 +33,37 @@ func (c GrantCoverage) CoversTable(databaseName, name string) bool {
 }
 
 func (c GrantCoverage) coversStoredTable(table *schema.Table) bool {
-	present := c.Node.Tables[table.ID]
+	present := c.Present.Tables[table.ID]
 	if present == nil {
 		return true
 	}
-	name := getGrantedName(c.Node, present)
+	name := getGrantedName(c.Present, present)
 	return strings.EqualFold(present.DatabaseName, table.DatabaseName) && strings.EqualFold(name, table.Name) || c.HasPrivilege(present.DatabaseName, name)
 }
 
-// coversDefinition is false if the node has replaced object or anything that it uses. Each identifier in its text counts as a use.
+// coversColumns is false if the name of a used column of table now means another column, unless HasPrivilege accepts the table.
+func (c GrantCoverage) coversColumns(table *schema.Table, isUsed func(name string) bool) bool {
+	present := c.Present.Tables[table.ID]
+	return present == nil || !slices.ContainsFunc(table.Columns, func(column *schema.Column) bool {
+		holder := present.GetColumn(column.Name)
+		return holder != nil && holder.ID != column.ID && isUsed(column.Name)
+	}) || c.HasPrivilege(present.DatabaseName, getGrantedName(c.Present, present))
+}
+
+// coversDefinition is false if object or anything that it uses was replaced. Each identifier in its text counts as a use.
 func (c GrantCoverage) coversDefinition(owner *schema.Database, object *schema.StoredObject, isVisited map[*schema.StoredObject]bool) bool {
 	if isVisited[object] {
 		return true
-	} else if isVisited[object] = true; c.Node.HasReplacedObject(owner.ID, object) {
+	} else if isVisited[object] = true; c.Present.HasReplacedObject(owner.ID, object) {
 		return false
 	}
 	isNamed := newNameMatcher(object)
-	for _, database := range c.Branch.Databases {
+	isUsedColumn := func(name string) bool { return isNamed(name) || object.Sources != nil } // a view of formats 1 to 4 can have a star
+	for _, database := range c.Other.Databases {
 		if database != owner && !isNamed(database.Name) {
 			continue
 		} else if slices.ContainsFunc(database.Tables, func(table *schema.Table) bool {
-			return isNamed(table.Name) && !c.coversStoredTable(table)
+			return isNamed(table.Name) && (!c.coversStoredTable(table) || !c.coversColumns(table, isUsedColumn))
 		}) {
 			return false
 		}

@@ -23,5 +23,7 @@ An old view that had adapted to a schema change now fails with 1356.
 **Tests.** `TestViewKeepsItsResultAfterSchemaChanges`, `TestViewFailsWithoutItsColumn`, `TestLegacyViewOfUnknownMeaningFails`, `TestResolvedNamesChangeNoConformanceQuery`.
 
 **Regression.** The tester of locks, a model, found that a view which selects the inner side's column of `USING` and groups by its bare name grouped by the outer side's. Such a key is now stored as its position.
-That tester also showed two names that an added column still captures (`open/view_names`). Neither has a qualified form: one needs a derived table, and the other a new table alias. Not attempted.
+That tester also showed two names that an added column still captures (`open/view_names`). Neither has a qualified form: one needs a derived table, and the other a new table alias.
+`CREATE VIEW` now refuses both with error 1235 and that remedy (`TestViewWithCapturableNameIsRefused`). It stays open for a view of formats 1 to 4 or from a dump, which a refusal would make unreadable or
+keep from loading. Replacing the subquery's table by a derived table would cover those; it was not built, since `restrictDerivedTables` skips subqueries, so a lookup could become a scan for each row.
 `CREATE VIEW ... AS TABLE t` was refused, because it has no star; it is now read as `SELECT * FROM t`.

@@ -54,24 +54,75 @@ func (c *Catalog) ListDroppedRoutines(databaseName string, kind ObjectKind, name
 	if !includesContinued {
 		presentOrigin = c.GetRoutineOrigin(databaseName, kind, name)
 	}
-	for _, database := range c.state.databases {
-		for _, object := range database.objects {
-			if routine := object.definition; routine.Kind == kind && strings.EqualFold(routine.Name, name) && strings.EqualFold(database.name, databaseName) &&
-				(object.isDropped || database.isDropped) && routine.Origin != presentOrigin && c.hasRevokingDrop(object.id) {
-				dropped = append(dropped, object.id)
-			}
+	drops := c.listRoutineDrops(databaseName, kind, name)
+	isContinued := map[ID]bool{} // by Origin. A replacement has another one if a node had created an equal routine first.
+	for _, drop := range drops {
+		isContinued[drop.origin] = isContinued[drop.origin] || slices.Contains(drop.successorOrigins, presentOrigin)
+	}
+	for _, drop := range drops {
+		if drop.origin != presentOrigin && (drop.isRemoved || !isContinued[drop.origin]) {
+			dropped = append(dropped, drop.routine)
 		}
 	}
 	slices.Sort(dropped)
 	return dropped
 }
 
-// hasRevokingDrop reports whether a change of format 5 or later has dropped a stored object, alone or with its database.
-func (c *Catalog) hasRevokingDrop(object ID) bool {
-	return slices.ContainsFunc(c.records, func(record Record) bool {
-		return slices.ContainsFunc(record.Changes, func(change Change) bool {
-			return slices.Contains(change.SeenObjects, object) ||
-				change.Kind == KindDropObject && change.SeenReplacements != nil && (change.Object == object || slices.Contains(change.Dependents, object))
+// ListRevivedRoutines returns the routines that the present one with a name continues, although a concurrent change has removed them.
+func (c *Catalog) ListRevivedRoutines(databaseName string, kind ObjectKind, name string) (revived []ID) {
+	for _, drop := range c.listRoutineDrops(databaseName, kind, name) {
+		if drop.isRemoved && !drop.isDroppedWithDatabase && slices.Contains(drop.successorOrigins, c.GetRoutineOrigin(databaseName, kind, name)) {
+			revived = append(revived, drop.routine)
+		}
+	}
+	return revived
+}
+
+// routineDrop describes the changes of format 5 or later that have dropped a routine, alone or with its database.
+type routineDrop struct {
+	routine, origin ID
+	// successorOrigins has the Origin of the replacement of each drop that has one. isRemoved is true if a drop has none.
+	successorOrigins []ID
+	isRemoved        bool
+	// isDroppedWithDatabase is true if a DROP DATABASE is among them, after whose revert the routine can be replaced.
+	isDroppedWithDatabase bool
+}
+
+func (c *Catalog) listRoutineDrops(databaseName string, kind ObjectKind, name string) (drops []routineDrop) {
+	for _, database := range c.state.databases {
+		for _, object := range database.objects {
+			if routine := object.definition; routine.Kind != kind || !strings.EqualFold(routine.Name, name) || !strings.EqualFold(database.name, databaseName) ||
+				!object.isDropped && !database.isDropped {
+				continue
+			} else if drop := c.describeDrop(database, object); drop.isRemoved || len(drop.successorOrigins) > 0 {
+				drops = append(drops, drop)
+			}
+		}
+	}
+	return drops
+}
+
+func (c *Catalog) describeDrop(database databaseState, object member[StoredObject]) routineDrop {
+	routine := object.definition
+	drop := routineDrop{routine: object.id, origin: routine.Origin}
+	for _, record := range c.records {
+		dropIndex := slices.IndexFunc(record.Changes, func(change Change) bool {
+			return slices.Contains(change.SeenObjects, object.id) ||
+				change.Kind == KindDropObject && change.SeenReplacements != nil && (change.Object == object.id || slices.Contains(change.Dependents, object.id))
 		})
-	})
+		if dropIndex < 0 {
+			continue
+		}
+		drop.isDroppedWithDatabase = drop.isDroppedWithDatabase || record.Changes[dropIndex].Kind == KindDropDatabase
+		var successor *member[StoredObject]
+		for _, change := range record.Changes[dropIndex:] {
+			if created := change.NewObject; change.Kind == KindCreateObject && created.Kind == routine.Kind && strings.EqualFold(created.Name, routine.Name) && created.Origin == routine.Origin {
+				successor = findMember(database.objects, created.ID)
+			}
+		}
+		if drop.isRemoved = drop.isRemoved || successor == nil; successor != nil {
+			drop.successorOrigins = append(drop.successorOrigins, successor.definition.Origin)
+		}
+	}
+	return drop
 }

@@ -176,8 +176,8 @@ func (s scope) newDenial(databaseName, name, detail string) error {
 // maxViewCount bounds the expansions of one statement, and so ends a cycle of views.
 const maxViewCount = 256
 
-// expandView returns the query of view over tables of s.state. Its definer counts only if the view is unchanged, so that narrowing or
-// dropping a view also ends the access that it gave.
+// expandView returns the query of view over tables of s.state. Its definer counts only if the view and what it names are unchanged, so that
+// narrowing or dropping a view also ends the access that it gave.
 func (s scope) expandView(qualifier string, view *schema.StoredObject) (*sqlparser.Subquery, error) {
 	if s.viewCount++; s.viewCount > maxViewCount {
 		return nil, mysql.NewSQLError(mysql.ERTooManyTables, "", "view %s refers to itself, or the statement exceeds the limit of %d views with AS OF", view.Name, maxViewCount)
@@ -189,7 +189,10 @@ func (s scope) expandView(qualifier string, view *schema.StoredObject) (*sqlpars
 		}
 	}
 	databaseName, _ := backend.SplitDatabaseName(qualifier)
-	if _, present := findObjects(s.state.presentCatalog, databaseName, view.Name); present == nil || present.Statement != view.Statement {
+	coverage := history.GrantCoverage{Present: s.state.presentCatalog, Other: s.state.catalog, HasPrivilege: func(database, table string) bool {
+		return s.Account.HasPrivilege(sql.PrivilegeType_Select, database+qualifier[len(databaseName):], table)
+	}}
+	if _, present := findObjects(s.state.presentCatalog, databaseName, view.Name); present == nil || present.Statement != view.Statement || !coverage.CoversTable(databaseName, view.Name) {
 		s.definer = nil
 	} else if present.Definer != "" {
 		s.definer = s.FindDefiner(present.Definer)

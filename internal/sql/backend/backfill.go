@@ -8,11 +8,9 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/plan"
-	"github.com/dolthub/go-mysql-server/sql/transform"
 
 	"meshdb/internal/model/commit"
 	"meshdb/internal/model/schema"
-	"meshdb/internal/model/typing"
 	"meshdb/internal/model/value"
 )
 
@@ -51,36 +49,14 @@ func (t assignmentTracer) traceUpsertBackfills(assignments []sql.Expression, sou
 	if !slices.ContainsFunc(t.listTables(source), isReplicatedTable) || t.setsOriginalColumn(assignments) {
 		return
 	}
-	selected := assignmentTracer{ctx: t.ctx, root: source}
 	t.visitAssignments(assignments, func(_ *expression.GetField, operand sql.Expression, target *table, column *schema.Column) {
-		if !t.hasInput(operand) || t.namesColumn(operand, target.definition, column) || selected.namesColumn(operand, target.definition, column) || selected.selectsColumn(target.definition, column) {
+		if !t.hasInput(operand) || (columnTracer{t.ctx, target.definition, column}).isInUpsertOperand(operand, t.root, source) {
 			return
 		}
 		if getTransaction(t.ctx).Statement.backfilledColumns.add(target.definition, column); column.Policy == schema.PolicySum {
 			t.addColumn(target.definition, column)
 		}
 	})
-}
-
-// namesColumn reports whether operand names column outside VALUES(), in a table of t.root that is definition or reads it.
-func (t assignmentTracer) namesColumn(operand sql.Expression, definition *schema.Table, column *schema.Column) bool {
-	if field, isField := operand.(*expression.GetField); isField {
-		return field.Table() != "" && strings.EqualFold(field.Name(), column.Name) &&
-			slices.ContainsFunc(t.listTables(t.findSource(field)), func(read *table) bool { return read.definition.ID == definition.ID })
-	}
-	return !typing.IsInsertedValue(operand) && slices.ContainsFunc(operand.Children(), func(child sql.Expression) bool { return t.namesColumn(child, definition, column) })
-}
-
-// selectsColumn is namesColumn for the select list of t.root. A condition, or a view's list, can name a column without passing its value on.
-func (t assignmentTracer) selectsColumn(definition *schema.Table, column *schema.Column) (found bool) {
-	transform.Inspect(t.root, func(node sql.Node) bool {
-		if projector, isProjector := node.(sql.Projector); isProjector {
-			found = found || slices.ContainsFunc(projector.ProjectedExprs(), func(selected sql.Expression) bool { return t.namesColumn(selected, definition, column) })
-		}
-		_, isNamed := node.(sql.Nameable)
-		return !isNamed
-	})
-	return found
 }
 
 func (t assignmentTracer) setsOriginalColumn(assignments []sql.Expression) (found bool) {

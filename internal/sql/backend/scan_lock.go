@@ -80,10 +80,12 @@ func (s *Scan) chooseLocks(ctx *sql.Context) *scanLocks {
 	locks := &scanLocks{rowLocker: newRowLocker(ctx, s.source), mode: rowlock.Exclusive, isRead: isRead}
 	if isRead {
 		locks.clause = *s.table.readLock
-		t.recordGuardTable(s.source, s.table)
 	}
 	locks.waitsForRanges = !locks.clause.SkipsLocked
 	locks.holdsRanges = locks.waitsForRanges && (t.isolation != ReadCommitted || t.attempt.restartCost >= maxUnheldRestartCost)
+	if isRead || locks.holdsRanges && t.isolation != Autocommit {
+		t.recordGuardTable(s.source, s.table)
+	}
 	if locks.clause.IsShared && !s.isSearch {
 		locks.mode = rowlock.Shared
 	}

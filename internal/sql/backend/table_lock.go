@@ -41,6 +41,15 @@ type tableLock struct {
 	weights *semaphore.Weighted
 	// readableFrom is the least Provider.unlockCount at which a snapshot has no partial work of a WRITE lock's holder.
 	readableFrom atomic.Uint64
+	// holderCommitCount grows with each commit to the table by the holder of any WRITE lock, who reaches further tables through triggers and cascades.
+	holderCommitCount atomic.Uint64
+}
+
+// guardVersion changes whenever a session that ignores row locks can have written a table.
+type guardVersion struct{ readableFrom, holderCommitCount uint64 }
+
+func (l *tableLock) getGuardVersion() guardVersion {
+	return guardVersion{l.readableFrom.Load(), l.holderCommitCount.Load()}
 }
 
 func (p *Provider) getTableLock(name TableIdentity) *tableLock {
@@ -159,36 +168,49 @@ func (t *Transaction) checkReadable(name TableIdentity) error {
 	} else if t.Statement.CanRestart && len(t.lockedTables) == 0 {
 		return &TableLockedError{name}
 	}
-	if t.Statement.IsWrite || t.Statement.LocksRows {
-		t.hasSeenPartialWork = t.hasSeenPartialWork || t.overlapsUnlock || slices.Contains(t.hiddenTables, name)
+	if (t.Statement.IsWrite || t.Statement.LocksRows) && (t.overlapsUnlock || slices.Contains(t.hiddenTables, name)) && !slices.Contains(t.partialTables, name) {
+		t.partialTables = append(t.partialTables, name)
 	}
 	return nil
 }
 
-// recordGuardTable precedes a locking read of a table, or that of a write's input. The holder of a WRITE lock ignores the row locks.
+// recordGuardTable precedes a locking read of a table, that of a write's input, or a transaction's search for rows to write. The holder of a WRITE lock ignores the row locks.
 func (t *Transaction) recordGuardTable(opened *source, read *table) {
 	name := TableIdentity{read.branchName, read.definition.ID}
 	if _, isRecorded := opened.guardTables[name]; isRecorded || len(t.lockedTables) > 0 || t.Statement.WaitPolicy == IgnoreRowLocks {
 		return
 	} else if opened.guardTables == nil {
-		opened.guardTables = map[TableIdentity]uint64{}
+		opened.guardTables = map[TableIdentity]guardVersion{}
 	}
-	opened.guardTables[name] = t.provider.getTableLock(name).readableFrom.Load()
+	opened.guardTables[name] = t.provider.getTableLock(name).getGuardVersion()
 }
 
-// acquireCommitLocks shares the locks of the written tables and of the guardTables of opened. It fails if one of the latter has been under a WRITE lock since its read.
+// acquireCommitLocks shares the locks of the written tables and of the guardTables of opened. It fails if the guardVersion of one of the latter has changed since its read.
 func (t *Transaction) acquireCommitLocks(ctx *sql.Context, opened *source, written []TableIdentity) ([]TableIdentity, error) {
 	if len(written) == 0 {
 		return nil, nil
 	}
 	shared, err := t.acquireLocks(ctx, slices.AppendSeq(slices.Clone(written), maps.Keys(opened.guardTables)), store.SharedWeight)
-	for name, readableFrom := range opened.guardTables {
-		if err == nil && t.provider.getTableLock(name).readableFrom.Load() != readableFrom {
+	for name, version := range opened.guardTables {
+		if err == nil && t.provider.getTableLock(name).getGuardVersion() != version {
 			t.releaseLocks(shared, store.SharedWeight)
 			return nil, store.ErrSerialization
 		}
 	}
 	return shared, err
+}
+
+// countHolderCommit both precedes and follows a commit to the tables of written, so that a read at any time before its end counts.
+func (t *Transaction) countHolderCommit(written []TableIdentity) {
+	if !slices.ContainsFunc(t.lockedTables, func(name TableIdentity) bool {
+		_, isHidden := t.provider.hiddenTables.Load(name)
+		return isHidden
+	}) {
+		return
+	}
+	for _, name := range written {
+		t.provider.getTableLock(name).holderCommitCount.Add(1)
+	}
 }
 
 // recordHiddenTables follows the taking of a snapshot, before which Provider.unlockCount was unlockCount.

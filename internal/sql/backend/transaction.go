@@ -3,6 +3,7 @@ package backend
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"strings"
 
@@ -228,8 +229,8 @@ type Transaction struct {
 	// hiddenTables lists the tables that were under a WRITE lock when a snapshot was taken. If overlapsUnlock, it can lack one.
 	hiddenTables   []TableIdentity
 	overlapsUnlock bool
-	// hasSeenPartialWork is true if a write or a locking read has used a snapshot from the time of a WRITE lock on its table.
-	hasSeenPartialWork bool
+	// partialTables lists those that a write or a locking read has used in a snapshot from the time of a WRITE lock on them.
+	partialTables []TableIdentity
 }
 
 // source is a transaction on the store of the node or of one branch.
@@ -257,8 +258,8 @@ type source struct {
 	repeatableInputs        map[store.ReadIdentity]bool
 	// hasLockedExistingRows is true once an earlier statement has had hasNewLock.
 	hasLockedExistingRows bool
-	// guardTables has the tableLock.readableFrom of each table at its first recordGuardTable.
-	guardTables map[TableIdentity]uint64
+	// guardTables has the guardVersion of each table at its first recordGuardTable.
+	guardTables map[TableIdentity]guardVersion
 }
 
 // NewTransaction returns a transaction that holds nothing yet.
@@ -441,7 +442,7 @@ func (t *Transaction) Rollback() {
 	t.restoreTemporaryTables(nil)
 	clear(t.sources)
 	t.hasReplicatedTarget, t.lazyTargets = false, nil
-	t.sources, t.hasUsedTable, t.isSnapshotFixed, t.hasSeenPartialWork = t.sources[:0], false, false, false
+	t.sources, t.hasUsedTable, t.isSnapshotFixed, t.partialTables = t.sources[:0], false, false, nil
 }
 
 // CommitResult describes a finished transaction.
@@ -473,8 +474,8 @@ func (t *Transaction) Commit(ctx *sql.Context, author, message string) (_ Commit
 	assigned, err := t.listAwaitedValues(ctx)
 	if err != nil {
 		return CommitResult{}, err
-	} else if t.hasSeenPartialWork {
-		return CommitResult{}, store.ErrSerialization
+	} else if len(t.partialTables) > 0 {
+		return CommitResult{ContendedTables: t.partialTables}, store.ErrSerialization
 	} else if written == nil {
 		return CommitResult{SeenCommits: seenCommits, AssignedValues: assigned}, nil
 	} else if written.branchName != "" {
@@ -500,9 +501,11 @@ func (t *Transaction) Commit(ctx *sql.Context, author, message string) (_ Commit
 	shared, err := t.acquireCommitLocks(ctx, written, tables)
 	if err != nil {
 		staysOpen = !errors.Is(err, store.ErrSerialization)
-		return CommitResult{BranchName: written.branchName, ContendedTables: tables}, err
+		return CommitResult{BranchName: written.branchName, ContendedTables: slices.AppendSeq(tables, maps.Keys(written.guardTables))}, err
 	}
 	defer t.releaseLocks(shared, store.SharedWeight)
+	t.countHolderCommit(tables)
+	defer t.countHolderCommit(tables)
 	if t.Statement.MergesSyncedWrites && len(shared) == 0 {
 		if err := written.MergeConcurrentWrites(); err != nil {
 			return CommitResult{BranchName: written.branchName}, err

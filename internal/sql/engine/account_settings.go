@@ -288,6 +288,10 @@ func (e *accountEdit) deleteGrants(isDeleted func(grant) bool) {
 func (e *accountEdit) addGrant(added grant) {
 	for _, key := range e.listGrantKeys(added) {
 		e.writeSetting(key, added.encodeValue(e.transaction.GetCatalog(), e.accountSettings[key]))
+		if added.isOnStoredRoutine() {
+			copyKey := fmt.Sprintf("%s%s%x", key, nodeCopySeparator, e.nodeName)
+			e.writeSetting(copyKey, added.encodeValue(e.transaction.GetCatalog(), e.accountSettings[copyKey]))
+		}
 	}
 }
 

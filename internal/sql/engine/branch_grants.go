@@ -23,7 +23,7 @@ func (p Privileges) hasTablePrivilege(privilege sql.PrivilegeType, database, tab
 	branchView, nodeView := handle.GetStore().AcquireView(), session.engine.options.Store.AcquireView()
 	defer branchView.Release()
 	defer nodeView.Release()
-	return history.GrantCoverage{Node: nodeView.GetCatalog(), Branch: branchView.GetCatalog(), HasPrivilege: func(grantedDatabase, grantedTable string) bool {
+	return history.GrantCoverage{Present: nodeView.GetCatalog(), Other: branchView.GetCatalog(), HasPrivilege: func(grantedDatabase, grantedTable string) bool {
 		return p.HasPrivilege(privilege, grantedDatabase, grantedTable)
 	}}.CoversTable(databaseName, table)
 }

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -160,6 +161,83 @@ func TestGrantDoesNotCoverConcurrentRoutine(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+func TestGrantOfFunctionAfterConcurrentChanges(t *testing.T) {
+	const (
+		grant   = "GRANT EXECUTE ON FUNCTION main.f TO ada; "
+		drop    = "DROP FUNCTION f; "
+		create1 = "CREATE OR REPLACE FUNCTION f() RETURNS INT RETURN 1; "
+		create2 = "CREATE OR REPLACE FUNCTION f() RETURNS INT RETURN 2; "
+		create3 = "CREATE OR REPLACE FUNCTION f() RETURNS INT RETURN 3; "
+	)
+	for name, testCase := range map[string]struct {
+		shared    string
+		scripts   [2]string
+		isGranted bool
+	}{
+		"stale grant":              {create1, [2]string{drop + create2 + grant, grant}, true},
+		"stale redeployment":       {create1, [2]string{drop + create3 + grant + drop + create2 + grant, drop + create3 + grant}, true},
+		"stale grant and revoke":   {create1, [2]string{drop + create2 + grant + "REVOKE EXECUTE ON FUNCTION main.f FROM ada", grant}, false},
+		"equal replacement":        {"", [2]string{create2, create1 + grant + create2}, true},
+		"later equal replacement":  {"", [2]string{create2, create1 + grant + create3 + create2}, true},
+		"equal creation":           {"", [2]string{create2, create1 + grant + drop + create2}, false},
+		"drop and replacement":     {create1 + grant, [2]string{drop, create2}, false},
+		"two equal replacements":   {create1 + grant, [2]string{create2, create2}, true},
+		"grant after redeployment": {create1 + grant, [2]string{drop + create2 + grant, create2}, true},
+	} {
+		for first := range 2 {
+			t.Run(fmt.Sprint(name, " ", first), func(t *testing.T) {
+				node := newTestNode(t)
+				node.root.execute("CREATE TABLE t (id INT); CREATE USER ada; GRANT SELECT ON t TO ada; " + testCase.shared)
+				peer := node.newPeer()
+				peer.root.execute(testCase.scripts[first])
+				node.root.execute(strings.Repeat("INSERT INTO t VALUES (1); ", 8) + testCase.scripts[1-first])
+				node.syncWith(peer)
+				if ada := node.openSession("ada", "main"); !testCase.isGranted {
+					ada.requireError("SELECT f()", 1370)
+					node.root.execute(grant)
+				}
+				node.openSession("ada", "main").requireRows("SELECT f()", "2")
+			})
+		}
+	}
+}
+
+func TestReplacementAfterRevertOfDatabaseDropKeepsGrants(t *testing.T) {
+	node := newTestNode(t)
+	node.root.execute("CREATE DATABASE lab; CREATE FUNCTION lab.f() RETURNS INT RETURN 1; CREATE USER ada; GRANT EXECUTE ON FUNCTION lab.f TO ada; DROP DATABASE lab")
+	node.root.execute("CALL mesh_revert('" + node.root.getLastCommit() + "'); CREATE OR REPLACE FUNCTION lab.f() RETURNS INT RETURN 2")
+	node.openSession("ada", "lab").requireRows("SELECT f()", "2")
+}
+
+func TestGrantOnViewCoversOnlyItsPresentTablesAndColumns(t *testing.T) {
+	const replacement = "CREATE TABLE patients (id INT PRIMARY KEY, name VARCHAR(9))"
+	for change, isCovered := range map[string]bool{
+		"RENAME TABLE patients TO records; " + replacement:                                         false,
+		"DROP TABLE patients; " + replacement:                                                      false,
+		"ALTER TABLE patients RENAME COLUMN name TO real_name; ALTER TABLE patients ADD name TEXT": false,
+		"ALTER TABLE patients DROP name; ALTER TABLE patients ADD name TEXT":                       false,
+		"ALTER TABLE patients DROP note; ALTER TABLE patients ADD note INT":                        true,
+		"ALTER TABLE patients MODIFY name TEXT, MODIFY id BIGINT, ADD INDEX (note)":                true,
+		"TRUNCATE patients": true,
+	} {
+		t.Run(change, func(t *testing.T) {
+			node := newTestNode(t)
+			node.root.execute(replacement + "; ALTER TABLE patients ADD note INT; INSERT INTO patients VALUES (1, 'Ada', 0); CREATE VIEW cohort AS SELECT id, name FROM patients")
+			pastQuery := "SELECT name FROM cohort AS OF '" + node.root.getLastCommit() + "'"
+			node.root.execute("CREATE USER analyst; GRANT EXECUTE ON PROCEDURE main.mesh_branch TO analyst")
+			node.openSession("analyst", "main").execute("CALL mesh_branch('study')")
+			node.root.execute(change + "; GRANT SELECT ON cohort TO analyst")
+			for _, query := range []string{pastQuery, "SELECT name FROM `main@study`.cohort"} {
+				if analyst := node.openSession("analyst", "main"); isCovered {
+					analyst.requireRows(query, "Ada")
+				} else {
+					analyst.requireError(query, 1142)
+				}
+			}
+		})
 	}
 }
 

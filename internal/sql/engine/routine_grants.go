@@ -42,8 +42,11 @@ func (g grant) encodeValue(catalog *schema.Catalog, previousValue []byte) []byte
 	return encoded
 }
 
-// routineGrants holds the grants on stored routines, by the key of their setting.
-type routineGrants map[string]routineGrant
+// nodeCopySeparator joins the key of a routine grant's setting and a node's name in the key of that node's last value, which no concurrent GRANT replaces.
+const nodeCopySeparator = "/node/"
+
+// routineGrants holds the grants on stored routines, by the key of their setting. Each has its value and its copies, and is void if all are.
+type routineGrants map[string][]routineGrant
 
 type routineGrant struct {
 	*grant
@@ -65,11 +68,14 @@ func decodeRoutineGrant(held *grant, value []byte) routineGrant {
 }
 
 func (g routineGrant) isVoid(catalog *schema.Catalog) bool {
-	if slices.Contains(g.origins, catalog.GetRoutineOrigin(g.Database, g.getRoutineKind(), g.Routine)) {
+	isUnseen := func(id schema.ID) bool { return !slices.Contains(g.seenDrops, id) }
+	if slices.ContainsFunc(catalog.ListRevivedRoutines(g.Database, g.getRoutineKind(), g.Routine), isUnseen) {
+		return true
+	} else if slices.Contains(g.origins, catalog.GetRoutineOrigin(g.Database, g.getRoutineKind(), g.Routine)) {
 		return false
 	}
 	return catalog.HidesRoutine(g.Database, g.getRoutineKind(), g.Routine, g.origins) ||
-		slices.ContainsFunc(catalog.ListDroppedRoutines(g.Database, g.getRoutineKind(), g.Routine, false), func(id schema.ID) bool { return !slices.Contains(g.seenDrops, id) })
+		slices.ContainsFunc(catalog.ListDroppedRoutines(g.Database, g.getRoutineKind(), g.Routine, false), isUnseen)
 }
 
 func (s accountSettings) collectRoutineGrants(parsed grantCache) routineGrants {
@@ -77,8 +83,9 @@ func (s accountSettings) collectRoutineGrants(parsed grantCache) routineGrants {
 	for key, value := range s {
 		if !strings.HasPrefix(key, grantKeyPrefix) || len(value) == 0 {
 			continue
-		} else if held, _, err := parsed.parseKey(key); err == nil && held.isOnStoredRoutine() { // listHeldGrants reports the error
-			collected[key] = decodeRoutineGrant(held, value)
+		} else if held, unversionedKey, err := parsed.parseKey(key); err == nil && held.isOnStoredRoutine() { // listHeldGrants reports the error
+			version, _, _ := strings.Cut(key[len(unversionedKey):], nodeCopySeparator)
+			collected[unversionedKey+version] = append(collected[unversionedKey+version], decodeRoutineGrant(held, value))
 		}
 	}
 	return collected
@@ -94,7 +101,7 @@ type voidGrants struct {
 func (r routineGrants) findVoidGrants(catalog *schema.Catalog) *voidGrants {
 	void := &voidGrants{grants: r, catalog: catalog}
 	for _, key := range slices.Sorted(maps.Keys(r)) {
-		if r[key].isVoid(catalog) {
+		if !slices.ContainsFunc(r[key], func(held routineGrant) bool { return !held.isVoid(catalog) }) {
 			void.keys = append(void.keys, key)
 		}
 	}

@@ -11,15 +11,21 @@ import (
 	"testing"
 	"time"
 
+	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"meshdb/internal/sql/backend"
 )
 
 var lockSeedCount = flag.Uint64("lock-seeds", 2, "the number of seeds of TestConcurrentTransactionsKeepInvariants")
 
 // ignoreRowLocks lets the session's commits overtake row locks, as those of sync do.
 func (s testSession) ignoreRowLocks() testSession {
-	s.execute("CREATE TABLE IF NOT EXISTS unused (id INT PRIMARY KEY); LOCK TABLES unused WRITE")
+	require.NoError(s.t, s.runCommand(s.t.Context(), "", func(ctx *sql.Context) (err error) { // a WRITE lock would also fail each transaction whose row locks it overtakes
+		s.unlockWrittenTables, err = s.transaction.LockTables(ctx, []backend.TableIdentity{{}}, nil)
+		return err
+	}))
 	return s
 }
 

@@ -222,3 +222,42 @@ func TestLongStatementExcludesSyncThatKeepsBreakingItsConstraints(t *testing.T) 
 	}))
 	node.root.requireRows("SELECT (SELECT COUNT(*) FROM patients), (SELECT COUNT(*) FROM visits), COUNT(*) FROM mesh_conflicts", "0 0 0")
 }
+
+func TestWriteUnderTableLockFailsTransactionThatLockedItsRange(t *testing.T) {
+	for name, testCase := range map[string]struct{ read, holderScript string }{
+		"delete":  {"DELETE FROM doses WHERE patient_id = 7", "LOCK TABLES doses WRITE; INSERT INTO doses VALUES (2, 7)"},
+		"update":  {"UPDATE doses SET id = id + 10 WHERE patient_id = 7", "LOCK TABLES doses WRITE; INSERT INTO doses VALUES (2, 7)"},
+		"trigger": {"SELECT * FROM doses WHERE patient_id = 7 FOR UPDATE", "LOCK TABLES orders WRITE; INSERT INTO orders VALUES (7)"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			writer, holder := newSessionPair(t, "CREATE TABLE doses (id INT PRIMARY KEY, patient_id INT, KEY (patient_id)); CREATE TABLE orders (patient_id INT); "+
+				"CREATE TRIGGER g AFTER INSERT ON orders FOR EACH ROW INSERT INTO doses VALUES (2, NEW.patient_id)")
+			writer.execute("BEGIN; " + testCase.read + "; INSERT INTO doses VALUES (1, 7)")
+			holder.execute(testCase.holderScript + "; UNLOCK TABLES")
+			writer.requireError("COMMIT", 1213)
+			writer.requireRows("BEGIN; "+testCase.read+"; INSERT INTO doses VALUES (1, 8); COMMIT; SELECT patient_id FROM doses WHERE id = 1", "8")
+		})
+	}
+}
+
+func TestAutocommitStatementOutlastsTableLocksOnItsSource(t *testing.T) {
+	node := newTestNode(t)
+	node.longStatementDuration = time.Hour
+	node.root.execute("CREATE TABLE stock (id INT PRIMARY KEY); CREATE TABLE totals (id INT); INSERT INTO stock VALUES (1); SET lock_wait_timeout = 1")
+	loser, attemptCount := node.openSession(RootAccount, "main"), 0
+	require.NoError(t, loser.runCommand(t.Context(), "", func(ctx *sql.Context) error {
+		insert, _, err := loser.parseText(ctx, "INSERT INTO totals SELECT id FROM stock FOR SHARE", false)
+		require.NoError(t, err)
+		_, err = loser.runAndCommit(ctx, withRowLocks(backend.Statement{IsWrite: true}, insert.tree), func() (resultSet, error) {
+			if attemptCount++; attemptCount > tableLockLossCount {
+				node.root.requireError("LOCK TABLES stock WRITE", 1205)
+			} else {
+				defer node.root.execute("LOCK TABLES stock WRITE; UNLOCK TABLES")
+			}
+			return loser.collectResult(ctx, insert)
+		})
+		return err
+	}))
+	require.Equal(t, tableLockLossCount+1, attemptCount)
+	node.root.requireRows("SELECT * FROM totals", "1")
+}

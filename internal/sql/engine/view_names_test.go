@@ -203,6 +203,26 @@ func TestViewFailsWithoutItsColumn(t *testing.T) {
 	}
 }
 
+func TestViewWithCapturableNameIsRefused(t *testing.T) {
+	session := newTestNode(t).root
+	session.execute(viewTables)
+	for query, remedy := range map[string]string{
+		"SELECT id, SUM(count) AS total FROM doses GROUP BY id HAVING EXISTS (SELECT 1 FROM patients WHERE `2` = total)": "SELECT * FROM (SELECT id, SUM(count) AS total FROM doses GROUP BY id) d " +
+			"WHERE EXISTS (SELECT 1 FROM patients WHERE `2` = total)",
+		"SELECT id AS a, (SELECT MAX(id) FROM patients WHERE id < a) FROM patients":              "SELECT id AS a, (SELECT MAX(id) FROM patients p WHERE id < a) FROM patients",
+		"SELECT id FROM patients t WHERE EXISTS (SELECT 1 FROM staff t WHERE home = clinic)":     "SELECT id FROM patients t WHERE EXISTS (SELECT 1 FROM staff s WHERE home = clinic)",
+		"SELECT id FROM patients t WHERE EXISTS (SELECT 1 FROM staff t WHERE t.home = t.clinic)": "SELECT id FROM patients t WHERE EXISTS (SELECT 1 FROM (SELECT home FROM staff) t WHERE t.home = t.clinic)",
+	} {
+		require.Contains(t, session.requireError("CREATE VIEW refused AS "+query, mysql.ERNotSupportedYet).Message, "derived table")
+		expected := session.execute(query)
+		require.NotEmpty(t, expected)
+		session.requireRows("CREATE OR REPLACE VIEW v AS "+remedy+"; SELECT * FROM v", expected...)
+		session.requireRows("SET foreign_key_checks = 0, sql_mode = 'NO_AUTO_VALUE_ON_ZERO'; CREATE OR REPLACE VIEW dumped AS "+query+
+			"; SET foreign_key_checks = 1, sql_mode = DEFAULT; SELECT * FROM dumped", expected...)
+	}
+	session.execute("CREATE VIEW same_table AS SELECT id FROM patients t WHERE id = (SELECT MAX(t.id) FROM patients t WHERE clinic = 'north')")
+}
+
 func TestViewWithNaturalJoinIsUpdatable(t *testing.T) {
 	session := newTestNode(t).root
 	session.execute(viewTables + "; CREATE VIEW v AS SELECT * FROM patients NATURAL JOIN doses; " + capturingChanges)
@@ -240,7 +260,7 @@ func TestResolvedNamesChangeNoConformanceQuery(t *testing.T) {
 	for index, test := range slices.Concat(queries.QueryTests, queries.JoinQueryTests) {
 		lowercase := strings.ToLower(test.Query)
 		if _, err := node.root.run("SELECT 1 FROM (" + strings.TrimRight(test.Query, "; \n\t") + "\n) d LIMIT 0"); err != nil || index%*viewQueryStride != 0 ||
-			!strings.Contains(lowercase, "from") || slices.ContainsFunc([]string{"rand", "uuid", "now(", "information_schema", "for update", "as of", "union select k from c"}, func(word string) bool {
+			!strings.Contains(lowercase, "from") || slices.ContainsFunc([]string{"rand", "uuid", "now(", "information_schema", "for update", "as of", "union select k from c", capturableQuery}, func(word string) bool {
 			return strings.Contains(lowercase, word)
 		}) {
 			continue
@@ -262,5 +282,8 @@ func TestResolvedNamesChangeNoConformanceQuery(t *testing.T) {
 		node.root.execute("DROP VIEW written")
 	}
 }
+
+// capturableQuery is part of one that TestViewWithCapturableNameIsRefused covers.
+const capturableQuery = "select pk as a, (select max(pk) from one_pk where pk <= a) from one_pk order"
 
 var viewQueryStride = flag.Int("view-query-stride", 4, "the interval of the conformance queries that run as views")

@@ -133,7 +133,7 @@ func listDefinedTables(root any) (names []string) {
 
 // resolveViewNames returns the result of syntax.ResolveView for the present tables.
 func (s *Session) resolveViewNames(ctx *sql.Context, text string, options sqlparser.ParserOptions) (string, error) {
-	resolved, _, err := syntax.ResolveView(ctx, text, options, func(name sqlparser.TableName) (columns syntax.ColumnNames, _ error) {
+	resolved, viewColumns, err := syntax.ResolveView(ctx, text, options, func(name sqlparser.TableName) (columns syntax.ColumnNames, _ error) {
 		query := newStarQuery(name) // the view's own binding checks the privileges
 		syntax.QualifyWithBranch(query, ctx.GetCurrentDatabase())
 		bound, err := s.bindStatement(ctx, query, "")
@@ -146,12 +146,17 @@ func (s *Session) resolveViewNames(ctx *sql.Context, text string, options sqlpar
 		}
 		return columns, nil
 	})
-	if err == nil {
+	if err == nil && (viewColumns.CapturableName == "" || backend.IsLoadingDump(ctx)) { // a view of MySQL or of an earlier format can have one
 		return resolved, nil
+	}
+	refusal := backend.NewUnsupportedError(fmt.Sprintf("a view whose names cannot be resolved (%v)", err), "list and qualify its columns")
+	if err == nil {
+		refusal = backend.NewUnsupportedError(fmt.Sprintf("the outer name %s in a subquery of a view, which a later column of the subquery's table would hide,", viewColumns.CapturableName),
+			"give the two tables different aliases or, if it is an alias of the select list, compute it in a derived table")
 	}
 	written, _, bindErr := s.parseText(ctx, text, false) // the plan builder has MySQL's errors
 	if bindErr == nil {
 		_, bindErr = s.bindStatement(ctx, written.tree, written.text)
 	}
-	return "", cmp.Or(bindErr, backend.NewUnsupportedError(fmt.Sprintf("a view whose names cannot be resolved (%v)", err), "list and qualify its columns"))
+	return "", cmp.Or(bindErr, refusal)
 }

@@ -189,7 +189,7 @@ func (d *Definition) SplitView() (columns, query string) {
 	return d.formatTokens(start, end), d.formatTokens(end+1, d.findBodyEnd())
 }
 
-// trimDefinition removes the final comments of text if tree is a view, trigger or procedure, and corrects the end of its
+// trimDefinition removes the final comments and semicolons of text if tree is a view, trigger or procedure, and corrects the end of its
 // body. vitess includes the token after it.
 func trimDefinition(tree sqlparser.Statement, text string, options sqlparser.ParserOptions) string {
 	statement, isDDL := tree.(*sqlparser.DDL)
@@ -197,6 +197,9 @@ func trimDefinition(tree sqlparser.Statement, text string, options sqlparser.Par
 		return text
 	}
 	definition := ReadDefinition(text, options)
+	for definition.hasToken(len(definition.tokens)-1, ";") {
+		definition.tokens = definition.tokens[:len(definition.tokens)-1]
+	}
 	statement.SubStatementPositionEnd, statement.SubStatementStr = definition.tokens[definition.findBodyEnd()-1].GetEnd(), ""
 	return text[:definition.tokens[len(definition.tokens)-1].GetEnd()]
 }

@@ -19,7 +19,7 @@ func replaceSynonyms(query string, options sqlparser.ParserOptions) string {
 	e := newTokenEditor(query, options)
 	// A rule returns the index after the tokens that it has examined, which keeps each pass linear.
 	for _, applyRule := range []func(index int) (end int){
-		e.quoteExtendedName, e.expandCharset, e.removeModifier, e.removeIndexType, e.removeIndexHint, e.splitAddedColumns,
+		e.quoteExtendedName, e.expandCharset, e.quoteBinarySetting, e.removeModifier, e.removeIndexType, e.removeIndexHint, e.splitAddedColumns,
 		e.orderFieldOptions, e.addDeleteTarget, e.encloseCreatedQuery, e.replaceDo,
 	} {
 		for index := 0; index < len(e.tokens); {
@@ -51,6 +51,14 @@ func (e *tokenEditor) expandCharset(index int) (end int) {
 		if _, err := sql.ParseCharacterSet(strings.ToLower(e.tokens[name].Text)); err == nil {
 			e.replacements[index] = "CHARACTER SET"
 		}
+	}
+	return index
+}
+
+// quoteBinarySetting quotes the keyword in SET name = binary.
+func (e *tokenEditor) quoteBinarySetting(index int) (end int) {
+	if e.hasToken(0, "set") && e.hasToken(index-1, "=") && e.hasToken(index, "binary") && (index+1 == len(e.tokens) || e.hasToken(index+1, ",", ";")) {
+		e.replacements[index] = "'binary'"
 	}
 	return index
 }

@@ -26,6 +26,8 @@ type ColumnNames struct {
 	FormerNames []string
 	// IsIncomplete is true if Names lacks columns that no schema change affects, such as those of a system table.
 	IsIncomplete bool
+	// CapturableName is, for a view, a name in one of its subqueries that a later column of that subquery's table would take over.
+	CapturableName string
 }
 
 // ResolveView returns such a text for a CREATE VIEW, and the columns of the view. It keeps a name that is unknown or ambiguous, for the
@@ -47,6 +49,7 @@ func ResolveView(
 	}
 	view := tree.(*sqlparser.DDL).ViewSpec
 	columns := renameColumns(resolver.resolveQuery(view.ViewExpr, &nameScope{}, useNames), view.Columns)
+	columns.CapturableName = resolver.capturableName
 	return resolver.String(), columns, resolver.err
 }
 
@@ -69,6 +72,8 @@ type viewResolver struct {
 	indexes     map[any]int
 	listColumns func(sqlparser.TableName) (ColumnNames, error)
 	err         error
+	// capturableName is the ColumnNames.CapturableName.
+	capturableName string
 }
 
 // resultUse is what the enclosing query reads of a query's select list.
@@ -234,6 +239,8 @@ func (r *viewResolver) resolveNames(root any, scope nameScope) {
 		case *sqlparser.ColName:
 			if index, isUnqualified := r.indexes[node]; isUnqualified {
 				r.replacements[index] = cmp.Or(r.formatReference(node.Name.String(), &scope), r.tokens[index].Text)
+			} else if node.Qualifier.DbQualifier.IsEmpty() {
+				r.checkRepeatedAlias(node.Qualifier.Name.String(), node.Name.String(), &scope)
 			}
 		case *sqlparser.ExistsExpr:
 			r.resolveQuery(node.Subquery.Select, &scope, useNothing)
@@ -263,28 +270,54 @@ func isAggregateCall(node any) bool {
 // formatReference returns the replacement of an unqualified name, or nothing to keep it.
 func (r *viewResolver) formatReference(name string, innermost *nameScope) string {
 	var innerAliases []string
+	passesStoredTable := false
+	recordIfKept := func(replacement string) string {
+		if replacement == "" && passesStoredTable {
+			r.capturableName = name
+		}
+		return replacement
+	}
 	for scope := innermost; scope != nil; scope = scope.parent {
 		columns, index := scope.findColumns(name), scope.findSelected(name)
 		switch {
 		case len(columns) > 1, index >= 0 && scope.prefersSelected && (scope == innermost || len(columns) > 0 && scope.selected[index].syntax != nil && !scope.selected[index].syntax.As.IsEmpty()):
-			return ""
+			return recordIfKept("")
 		case len(columns) == 1:
+			if !columns[0].source.needsDatabase {
+				r.checkRepeatedAlias(columns[0].source.alias, name, innermost)
+			}
 			return sourceColumn{columns[0].source, name}.String()
 		case scope.hasIncompleteSource():
 			return ""
 		case index >= 0:
-			return r.formatSelected(scope.selected[index].syntax, scope != innermost, func(alias string) bool {
+			return recordIfKept(r.formatSelected(scope.selected[index].syntax, scope != innermost, func(alias string) bool {
 				return slices.Contains(innerAliases, strings.ToLower(alias))
-			}, scope.sources)
+			}, scope.sources))
 		}
 		for _, source := range scope.sources {
 			if slices.ContainsFunc(source.FormerNames, func(former string) bool { return strings.EqualFold(former, name) }) {
 				return sourceColumn{source, name}.String()
 			}
 			innerAliases = append(innerAliases, strings.ToLower(source.alias))
+			passesStoredTable = passesStoredTable || !source.isDerived
 		}
 	}
 	return ""
+}
+
+// checkRepeatedAlias sets capturableName if alias.name means an outer table only because an inner one with that alias lacks the column.
+func (r *viewResolver) checkRepeatedAlias(alias, name string, innermost *nameScope) {
+	passesStoredTable := false
+	for scope := innermost; scope != nil; scope = scope.parent {
+		hasAlias := func(source *namedSource) bool { return strings.EqualFold(source.alias, alias) }
+		if slices.ContainsFunc(scope.sources, func(source *namedSource) bool { return hasAlias(source) && len(joinSource(source).findColumns(name)) > 0 }) {
+			if passesStoredTable {
+				r.capturableName = name
+			}
+			return
+		}
+		passesStoredTable = passesStoredTable || slices.ContainsFunc(scope.sources, func(source *namedSource) bool { return hasAlias(source) && !source.isDerived })
+	}
 }
 
 // formatSelected returns the expression of an alias, or nothing if a copy of it could have another value at the place of the reference.

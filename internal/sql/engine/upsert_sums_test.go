@@ -1,0 +1,44 @@
+package engine
+
+import "testing"
+
+// A total must not be added to the other node's equal total. An increment must be added.
+func TestUpsertOfAddedSumColumnAddsOnlyIncrements(t *testing.T) {
+	const (
+		inserted = " ON DUPLICATE KEY UPDATE stock.quantity = VALUES(quantity)"
+		joined   = " FROM deliveries d JOIN stock s ON s.id = d.stock_id"
+		totals   = "(SELECT s.id, SUM(d.amount) AS quantity" + joined + " GROUP BY s.id) totals"
+	)
+	for query, expected := range map[string]string{
+		"SELECT * FROM " + totals + " ON DUPLICATE KEY UPDATE quantity = totals.quantity": "5",
+		"SELECT * FROM " + totals + inserted:                                              "5",
+		"SELECT * FROM totals_view" + inserted:                                            "5",
+		"SELECT * FROM (SELECT stock_id, amount AS quantity FROM deliveries WHERE stock_id IN (SELECT id FROM stock)) e" + inserted: "5",
+		"SELECT id, amount FROM (SELECT s.id, d.amount, s.quantity" + joined + ") e WHERE quantity = 0" + inserted:                  "5",
+		"SELECT s.id + 0 * s.quantity, d.amount" + joined + inserted:                                                                "5",
+		"SELECT stock_id, amount * (EXISTS (SELECT quantity FROM stock)) FROM deliveries" + inserted:                                "5",
+		"SELECT id, quantity AS n FROM stock WHERE quantity > 0 UNION SELECT stock_id, amount FROM deliveries" + inserted:           "5",
+		"SELECT s.id, d.amount + s.quantity" + joined + inserted:                                                                    "10",
+		"SELECT s.id, d.amount + s.quantity AS n" + joined + " ON DUPLICATE KEY UPDATE stock.quantity = n":                          "10",
+		"SELECT s.id, d.amount" + joined + " ON DUPLICATE KEY UPDATE stock.quantity = s.quantity + d.amount":                        "10",
+		"SELECT s.id, SUM(d.amount) + MAX(s.quantity)" + joined + " GROUP BY s.id ORDER BY 1 LIMIT 9" + inserted:                    "10",
+		"SELECT stock_id, amount FROM deliveries ON DUPLICATE KEY UPDATE quantity = quantity + VALUES(quantity)":                    "10",
+		"SELECT stock_id, amount + (SELECT quantity FROM stock s WHERE s.id = d.stock_id) FROM deliveries d" + inserted:             "10",
+		"WITH c (a, b) AS (SELECT id, quantity FROM stock) SELECT a, b + 5 FROM c" + inserted:                                       "10",
+		"SELECT id, quantity FROM stock s ON DUPLICATE KEY UPDATE stock.quantity = VALUES(quantity) + 5":                            "10",
+		"SELECT * FROM (SELECT s.id, s.quantity + d.amount AS n" + joined + ") e ON DUPLICATE KEY UPDATE quantity = e.n":            "10",
+		"SELECT id, quantity + 5 FROM stock WHERE id = 1 UNION ALL SELECT id, quantity + 1 FROM stock WHERE id = 2" + inserted:      "10",
+	} {
+		t.Run(query, func(t *testing.T) {
+			node := newTestNode(t)
+			node.root.execute("CREATE TABLE stock (id INT PRIMARY KEY); CREATE TABLE deliveries (stock_id INT, amount INT); INSERT INTO stock VALUES (1); " +
+				"INSERT INTO deliveries VALUES (1, 5); ALTER TABLE stock ADD note INT, ADD quantity INT NOT NULL DEFAULT 0; CALL mesh_set_policy('stock', 'quantity', 'sum'); " +
+				"CREATE VIEW totals_view AS SELECT * FROM " + totals)
+			peer := node.newPeer()
+			node.root.execute("INSERT INTO stock (id, quantity) " + query)
+			peer.root.execute("INSERT INTO stock (id, quantity) " + query)
+			node.syncWith(peer)
+			node.root.requireRows("SELECT quantity FROM stock", expected)
+		})
+	}
+}

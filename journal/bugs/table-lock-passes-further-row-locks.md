@@ -1,0 +1,15 @@
+# LOCK TABLES passed further row locks, and failed autocommit statements
+
+The clients tester, a model, found three faults of the [guard against table locks](table-lock-passes-open-guard.md).
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| A transaction and a holder each deleted a range and inserted into it, and both rows stayed | The search of an `UPDATE` or `DELETE` recorded no guard | It does in a transaction, if it holds its range |
+| The holder's trigger inserted into a range that was locked `FOR UPDATE` | Only the tables that `LOCK TABLES` named failed a guard | Each table that a holder commits to does |
+| 1 to 10% of autocommit `INSERT ... SELECT` got 1213 beside locks on the source | Their retries locked only the written tables, and then could not wait for the source | They also lock the tables that failed them |
+
+**Cost.** More transactions get 1213 at `COMMIT` beside `LOCK TABLES ... WRITE`, also if the holder changed other rows.
+
+**Not covered.** A trigger's table is not locked, as it is in MySQL. A transaction that commits while the holder's statement runs is a race that no test covers.
+
+**Tests.** `TestWriteUnderTableLockFailsTransactionThatLockedItsRange`, `TestAutocommitStatementOutlastsTableLocksOnItsSource`, and in `fixed`: `table_lock_passes_range_lock_of_delete.py`, `trigger_of_table_lock_holder_passes_for_update.py`.

@@ -1,0 +1,12 @@
+# An upsert of an added sum column was doubled, or conflicted needlessly
+
+The clients tester, a model, found both. A total from a derived table or view that joined the target and had the column's name counted as an increment, so two nodes' equal backfills doubled it without a conflict.
+An increment that read the cell in a subquery, a `WITH` or a `UNION` counted as a backfill, and conflicted.
+
+**Cause.** The rule matched names: any field with the column's name, anywhere in the select list, from a source that read the target anywhere.
+
+**Fix.** `columnTracer` follows the assigned value through the plan to the stored column. Where it cannot, the write is a backfill, which conflicts instead of doubling.
+
+**Cost.** A `UNION` that reads the column on only one side conflicts, since its other rows can be totals.
+
+**Tests.** `TestUpsertOfAddedSumColumnAddsOnlyIncrements`, `fixed/upsert_from_derived_total_doubles_sum.py` and `fixed/upsert_increment_through_subquery_conflicts.py`.
