@@ -13,7 +13,7 @@
 **Second fix.** That set depended on the order of requests, and was lost in a restart. The operator tester, a model, showed that it stopped two laptops which had never moved, unlike format 4. The nodes now follow from the assignments,
 so a later base has all those of an earlier one. A former scope contributes only the nodes that it had at the move, which the moved laptop holds anyway; that avoids the rejected growth.
 
-**Limit.** A node that joins the former scope after the move reaches the moved laptop only through a server that lacks the move. The first fix remains for that, with its dependence on the order of downloads.
+**Open.** A node that joins the former scope after the move can reach the moved laptop through a server that lacks the move. The first fix remains for that, and depends on the order of downloads: `late_member_of_former_scope_blocks_colleague.py`.
 A complete fix would compare only the tails, but a tail's parents can be such nodes' commits.
 
 **Tests.** `TestScopeGetsTheNodesThatAReassignedMemberHolds`, `reassigned_laptop_cannot_sync_with_colleague.py`, `reassigned_laptop_refuses_earlier_colleague.py`,

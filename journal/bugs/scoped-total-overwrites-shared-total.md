@@ -36,6 +36,8 @@ value across a `FETCH` of a partial cursor, or is computed from such a variable 
 counts only after the cursor's end, or `IF NOT is_done` would refuse each loop. A private table that an incomplete scan or such a loop fills is a partial copy: its rows are usable, but an aggregate, subquery or cursor over it is traced
 for shared tables. Marking each read of a copy was rejected, since that refuses the stock trigger of a write from a work list.
 
+The first version refused each prescription whose trigger missed a key in a node-local queue that the session had filled. The lookup of one owner or key in a copy now marks only the variables that receive it.
+
 It costs two refusals, if a trigger writes a shared table: of an insert whose key is a counter of a partial cursor's loop, and of a routine that loops over a partial copy by `MIN` or `EXISTS` instead of a cursor.
 
 **Sixth fix.** The operator tester, a model, found four more routes.

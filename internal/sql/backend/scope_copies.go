@@ -41,21 +41,19 @@ func (t *Transaction) findCopiedTable(read *table) *schema.Table {
 // findIncompleteCopy is findCopiedTable for the scan's table. It returns nil if the scan is only for unique keys that the copy has.
 func (s *Scan) findIncompleteCopy() (*schema.Table, error) {
 	original := s.transaction.findCopiedTable(s.table)
-	if original == nil {
-		return nil, nil
+	if original == nil || slices.ContainsFunc(s.remaining, func(keys keyRange) bool { return !s.isUniqueLookup(keys) }) {
+		return original, nil
 	}
 	for _, keys := range s.remaining {
-		if !s.isUniqueLookup(keys) {
-			return original, nil
-		} else if isFound, err := s.hasEntry(keys); !isFound || err != nil {
+		if isFound, err := s.hasEntry(keys); !isFound || err != nil {
 			return original, err
 		}
 	}
 	return nil, nil
 }
 
-// aggregatesCopyByOwner reports whether fixed has the owner key of original. The columns of a copy are matched by name, like those of a derived table.
-func (t *Transaction) aggregatesCopyByOwner(ctx *sql.Context, fixed []fixedColumn, original *schema.Table) (bool, error) {
+// selectsCopyByOwner reports whether fixed has the owner key of original, or a unique key of it or the copy. The columns of a copy are matched by name, like those of a derived table.
+func (t *Transaction) selectsCopyByOwner(ctx *sql.Context, fixed []fixedColumn, original *schema.Table) (bool, error) {
 	opened, err := t.open(ctx, "")
 	if err != nil {
 		return false, err
@@ -67,6 +65,9 @@ func (t *Transaction) aggregatesCopyByOwner(ctx *sql.Context, fixed []fixedColum
 	fixed = slices.Clone(fixed)
 	for index := range fixed {
 		if source := fixed[index].source; source != nil && t.findCopiedTable(source) != nil {
+			if hasUniqueKey(fixed, source.definition) {
+				return true, nil
+			}
 			fixed[index].source = nil
 		}
 	}
@@ -75,10 +76,14 @@ func (t *Transaction) aggregatesCopyByOwner(ctx *sql.Context, fixed []fixedColum
 }
 
 // addIncompleteCopyScan is addIncompleteScan for a partial copy of original. A total of several owners also applies to the statement's triggers.
+// The result for one owner or key applies only to the variables that receive it.
 func (t *Transaction) addIncompleteCopyScan(original *schema.Table, test absenceTest) {
 	reads, unknown := &t.Statement.scopeReads, unknownResults{forSharedTables: original}
-	reads.unknown.add(unknown)
-	if reads.lasting.add(unknown); test.totalsOwners || t.canAssignResult() {
+	if reads.unknown.add(unknown); !test.ignoresOwner {
+		if t.canAssignResult() {
+			t.scopeReads.inputs.absentKey = original
+		}
+	} else if reads.lasting.add(unknown); test.totalsOwners || t.canAssignResult() {
 		t.scopeReads.inStatement.add(unknown)
 	}
 }

@@ -1,6 +1,7 @@
 package backend
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -147,7 +148,10 @@ func (t *Transaction) recordUnassignedVariables(into *plan.Into, counted *schema
 // findPartiallyCountedTable returns the table whose outside rows the scan can lack, or nil.
 func (s *Scan) findPartiallyCountedTable(ctx *sql.Context) (*schema.Table, error) {
 	if original, err := s.findIncompleteCopy(); original != nil {
-		return original, err
+		t := s.transaction
+		selectsOwner, ownerErr := t.selectsCopyByOwner(ctx, listFixedColumns(ctx, t.Statement.scopeReads.root), original)
+		t.Statement.scopeReads.isCountedByKey = selectsOwner
+		return original, cmp.Or(err, ownerErr)
 	}
 	held, rule, err := s.transaction.provider.findScopeRule(s.source.GetView(), s.table.definition)
 	if rule == nil || rule.Positions == nil {

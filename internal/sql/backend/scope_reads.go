@@ -52,7 +52,7 @@ type statementScopeReads struct {
 	mayChangePrivateTable bool
 	// partiallyCounted is a table whose outside rows can be missing from the statement's row count.
 	partiallyCounted *schema.Table
-	// isCountedByKey is true if that table's scan was for a unique key.
+	// isCountedByKey is true if that table's scan was for a unique key, or for an owner in a partial copy.
 	isCountedByKey bool
 	tests          map[commit.TableID]absenceTest
 	// incompleteTables lists those of tests that had a scan which a full node can answer with more rows.
@@ -244,11 +244,11 @@ func (t *Transaction) addAbsenceTests(ctx *sql.Context, query sql.Node, isAggreg
 	tests, fixed, isPerOwner := map[commit.TableID]absenceTest{}, listFixedColumns(ctx, query), false
 	for _, tested := range tables {
 		if original := t.findCopiedTable(tested); original != nil {
-			selectsOwners, err := t.aggregatesCopyByOwner(ctx, fixed, original)
+			selectsOwners, err := t.selectsCopyByOwner(ctx, fixed, original)
 			if err != nil {
 				return err
 			}
-			reads.addTest(tested.definition.ID, absenceTest{totalsOwners: isAggregated && !selectsOwners})
+			reads.addTest(tested.definition.ID, absenceTest{totalsOwners: isAggregated && !selectsOwners, ignoresOwner: !selectsOwners})
 			continue
 		}
 		opened, err := t.open(ctx, tested.branchName)
@@ -411,7 +411,7 @@ func (w rowWriter) checkScopeReads(table *schema.Table, before []value.Value) er
 	}
 	reads, session := &t.Statement.scopeReads, &t.scopeReads
 	if table.IsLocal || isTemporary(w.source.branchName) {
-		session.inPrivateTables = cmp.Or(session.inPrivateTables, reads.lasting.forSharedTables, t.getUnknownInputs().forSharedTables)
+		session.inPrivateTables = cmp.Or(session.inPrivateTables, reads.lasting.forSharedTables, t.getInputTotals().forSharedTables)
 		if before == nil && len(session.openCursors) > 0 {
 			session.recordPartialCopy(getPrivateTableKey(w.source.branchName, table), session.openCursors[0].table)
 		}

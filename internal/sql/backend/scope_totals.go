@@ -206,21 +206,27 @@ func listGroupingKeys(ctx *sql.Context, node sql.Node) (keys []sql.Expression) {
 // findOwnerSelection reports whether fixed has all columns of the owner key or of a unique key of the table of rule, and whether it gives the owner
 // key constant values.
 func findOwnerSelection(fixed []fixedColumn, held *heldScope, rule *scope.Rule) (isPerOwner, namesOwner bool) {
-	hasAll := func(positions []int, isAccepted func(fixedColumn) bool) bool {
-		return !slices.ContainsFunc(positions, func(position int) bool {
-			return !slices.ContainsFunc(fixed, func(column fixedColumn) bool {
-				return (column.source == nil || column.source.definition.ID == rule.Table.ID) && strings.EqualFold(column.name, rule.Table.Columns[position].Name) && isAccepted(column)
-			})
-		})
-	}
 	isInScope := func(column fixedColumn) bool {
 		return rule.Kind != scope.KindRoot || !slices.ContainsFunc(column.operands, func(operand sql.Expression) bool { return isOutsideLiteral(held, operand) })
 	}
+	return hasColumns(fixed, rule.Table, rule.Positions, isInScope) || hasUniqueKey(fixed, rule.Table),
+		hasColumns(fixed, rule.Table, rule.Positions, func(column fixedColumn) bool { return column.isConstant && isInScope(column) })
+}
+
+// hasColumns reports whether fixed has an accepted entry for each column of definition at positions.
+func hasColumns(fixed []fixedColumn, definition *schema.Table, positions []int, isAccepted func(fixedColumn) bool) bool {
+	return !slices.ContainsFunc(positions, func(position int) bool {
+		return !slices.ContainsFunc(fixed, func(column fixedColumn) bool {
+			return (column.source == nil || column.source.definition.ID == definition.ID) && strings.EqualFold(column.name, definition.Columns[position].Name) && isAccepted(column)
+		})
+	})
+}
+
+func hasUniqueKey(fixed []fixedColumn, definition *schema.Table) bool {
 	isUniqueKey := func(index *schema.Index) bool {
-		return index.Unique && hasAll(index.Positions, func(fixedColumn) bool { return true })
+		return index.Unique && hasColumns(fixed, definition, index.Positions, func(fixedColumn) bool { return true })
 	}
-	return hasAll(rule.Positions, isInScope) || isUniqueKey(rule.Table.Primary) || slices.ContainsFunc(rule.Table.Indexes, isUniqueKey),
-		hasAll(rule.Positions, func(column fixedColumn) bool { return column.isConstant && isInScope(column) })
+	return isUniqueKey(definition.Primary) || slices.ContainsFunc(definition.Indexes, isUniqueKey)
 }
 
 // isOutsideLiteral reports whether operand is a literal value of the root's column that the scope lacks.

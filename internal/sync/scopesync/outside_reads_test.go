@@ -167,6 +167,7 @@ func TestWriteThatDependsOnOutsideRowsIsRefused(t *testing.T) {
 		{"", "SET @n = (SELECT drug FROM visits WHERE id = 21);\nUPDATE drugs SET total = @n"},
 		{"", "CREATE TEMPORARY TABLE copied SELECT id * 10 AS id, 0 AS n FROM drugs;\nUPDATE copied JOIN visits ON visits.id >= copied.id SET n = 1;\nSET @n = ROW_COUNT();\nUPDATE drugs SET total = @n"},
 		{"", "CREATE TEMPORARY TABLE copied SELECT id FROM drugs;\nDELETE copied FROM copied JOIN visits ON drug = copied.id;\nSET @n = ROW_COUNT();\nUPDATE drugs SET total = @n"},
+		{"", createWorkList + "SELECT COUNT(*) INTO @n FROM work WHERE patient = 2;\nUPDATE drugs SET total = @n + 1"},
 		{"", copyVisits + countCopy},
 		{"", copyVisits + " WHERE drug = 2" + countCopy},
 		{"", "CREATE TEMPORARY TABLE copied SELECT id FROM visits" + countCopy},
@@ -298,6 +299,9 @@ UNION ALL SELECT CONCAT_WS(' ', id, patient, note) FROM visits UNION ALL SELECT 
 		{afterVisit + "BEGIN DECLARE n INT DEFAULT 0; SELECT id INTO n FROM visits WHERE patient = NEW.patient AND drug = 2; " + storeCount + "; END", insertVisit + ", (12, 1, 1, '')"},
 		{lowerStock[2:], "SELECT id INTO @p FROM patients WHERE name = 'Ada';\nINSERT INTO visits VALUES (11, @p, 1, 'new')"},
 		{"", createWorkList + "UPDATE visits JOIN work USING (id) SET note = 'listed';\nUPDATE drugs SET total = ROW_COUNT()"},
+		{"CREATE TABLE jobs (job INT PRIMARY KEY, patient INT) COMMENT 'mesh:local';\n" + afterVisit + "BEGIN DECLARE n INT; SELECT job INTO n FROM jobs WHERE job = NEW.id; " +
+			"SELECT job INTO n FROM jobs WHERE patient = NEW.patient AND job < 0; IF NOT EXISTS (SELECT 1 FROM jobs WHERE job = NEW.id) AND EXISTS (SELECT 1 FROM jobs WHERE patient = NEW.patient) " +
+			"THEN UPDATE drugs SET total = total - 1; END IF; END", "INSERT INTO jobs SELECT id, patient FROM visits;\n" + insertVisit + ", (12, 1, 1, ''), (13, 1, 1, '')"},
 		{"", copyVisits + " WHERE patient = 1" + countCopy},
 		{"", copyVisits + ";\nTRUNCATE copied;\nINSERT INTO copied SELECT id FROM drugs" + countCopy},
 		{"", createWorkList + "CREATE TEMPORARY TABLE copied SELECT id FROM drugs" + countCopy},
