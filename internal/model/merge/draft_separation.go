@@ -27,6 +27,20 @@ func (r *Row) FindInseparableColumn(table *schema.Table, tag Tag) *schema.Column
 	return nil
 }
 
+// hasOnlySeparatedValue reports whether the selected row, if it returned with the versions in removed, would have an insert, and only strays in a column.
+// It would then show the value of a separated insert as its own.
+func (d *Draft) hasOnlySeparatedValue(removed []Version) bool {
+	if !d.row.hasSeparationMarker() {
+		return false
+	}
+	returned := filterGeneration(slices.Concat(d.GetRecord().Versions, removed), d.generation)
+	sortVersions(returned.Versions)
+	kept, strays := splitStrays(returned.Versions)
+	return len(returned.GetTags()) > 0 && slices.ContainsFunc(d.table.Columns, func(column *schema.Column) bool {
+		return !column.IsAdded && len((&Row{Versions: kept}).GetRegister(column.ID)) == 0 && len((&Row{Versions: strays}).GetRegister(column.ID)) > 0
+	})
+}
+
 // RemoveInsert adds a step that supersedes moved, the result of SelectTag for tag, and leaves the marker.
 func (d *Draft) RemoveInsert(tag Tag, moved *Row) {
 	d.beginStep()

@@ -44,7 +44,19 @@ func (p *Planner) getCell(column *schema.Column) []Version {
 }
 
 func (p *Planner) supersedeExpected(id commit.ColumnID) {
-	p.supersede(func(version *Version) bool { return version.Column == id && p.isExpected(version) })
+	revertsShownRow := p.stamp.Kind == commit.KindRevert && p.before.IsShown() && p.row.IsShown()
+	p.supersede(func(version *Version) bool {
+		return version.Column == id && (p.isExpected(version) || revertsShownRow && p.isReserveOfExpectedValue(version))
+	})
+}
+
+// isReserveOfExpectedValue reports whether version is a reserve copy, and the change replaces each of its originals. The copy could then be shown.
+func (p *Planner) isReserveOfExpectedValue(version *Version) bool {
+	if !version.isReserveCopy() || version.isDrafted() {
+		return false
+	}
+	originals := slices.DeleteFunc(slices.Clone(p.before.GetRegister(version.Column)), func(other Version) bool { return other.isReserveCopy() || !other.isCopyOf(version) })
+	return len(originals) > 0 && !slices.ContainsFunc(originals, func(original Version) bool { return !p.isExpected(&original) })
 }
 
 // replaceCell replaces the expected versions of column by values, which are in rank order. The column then shows the first of

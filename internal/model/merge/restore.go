@@ -75,6 +75,9 @@ func (d *Draft) canRestore(tombstone *Tombstone, showsEdits bool) bool {
 	if slices.ContainsFunc(d.table.Columns, lacksValue) || needsDroppedValues && slices.ContainsFunc(d.table.DroppedColumns, lacksValue) {
 		return false
 	}
+	if d.hasOnlySeparatedValue(slices.Concat(tombstone.inserts, tombstone.Last.Versions)) {
+		return false
+	}
 	// A surviving base does not include the terms that the deletion removed, unless it belongs to another insert.
 	if !tombstone.IsComplete && (len(d.row.GetTags()) == 0 || d.row.hasCopyOfDeletedInsert()) && len(d.table.TermPositions) > 0 {
 		return false

@@ -143,6 +143,8 @@ func (p *Planner) writeDeletions(deletions []Version) {
 			continue
 		} else if !isOwn {
 			deletion.Value, deletion.Annotation = model.Value, model.Annotation
+		} else if value.IsNullKey(p.birthKey) && !deletion.HasFlag(flagHasKey) { // it preceded the separation; see addSeparatedEffect
+			deletion.Value = model.Value
 		}
 		deletion.Origin = origin
 		p.rewrite(deletion.WithRange(p.generation, model.GetRangeEnd()).WithFlag(FlagRepeated, hasOrigin(held, origin)), commit.Derived)
@@ -226,7 +228,7 @@ func (p *Planner) hasValues(removed *Row) bool {
 				return version.Column == column.ID && version.Generation == p.generation
 			}))
 	}
-	return !slices.ContainsFunc(p.table.Columns, isMissing) && (!value.IsNullKey(p.birthKey) || !isMissing(keyRegister))
+	return !slices.ContainsFunc(p.table.Columns, isMissing) && !p.hasOnlySeparatedValue(removed.Versions) && (!value.IsNullKey(p.birthKey) || !isMissing(keyRegister))
 }
 
 // restoreCell gives a row that has returned its values of column in removed, which the commit deleter removed. They hide no version

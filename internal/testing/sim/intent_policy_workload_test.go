@@ -73,6 +73,10 @@ func TestOpenIntentHistoriesStillFail(t *testing.T) {
 		{"collisions", 33002755, "displaced edit"},
 		{"collisions", 33000462, "incomplete separation"},
 		{"collisions", 33001228, "incomplete separation"},
+		{"collisions", 50000741, "inexact undo"},
+		{"collisions", 50002331, "error"},
+		{"collisions", 50002779, "incomplete separation"},
+		{"policies", 70266, "inexact undo"},
 	} {
 		t.Run(fmt.Sprint(history.workload, "/seed=", history.seed), func(t *testing.T) {
 			require.Equal(t, []string{history.kind}, surveyHistory(t, history.workload, history.seed, nil).FailureKinds)
