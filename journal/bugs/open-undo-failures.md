@@ -4,20 +4,27 @@ None of these is fixed. The simulator found the seeds, and testers, all models, 
 
 ## Random histories
 
-Of 50,000 histories from seed 42,000,000 (25,000 `policies`, 12,500 `keys` and 12,500 `mixed`), 7 failed, so the goal of none is not met. Four have been fixed since, and the other three are below.
+Of 50,000 histories from seed 42,000,000 (25,000 `policies`, 12,500 `keys` and 12,500 `mixed`), 7 failed, so the goal of none is not met. Four have been fixed since, and two are below.
+The seventh, `keys` 42033233, was the oracle's: `choose` had picked the dose of a hidden duplicate, and the check recorded only visible rows.
 Three later changes to `max`, two of those fixes among them, passed only 2,000 fresh `policies` histories, from seed 43,000,000.
 
 `TestOpenIntentHistoriesStillFail` replays these. To print a shrunk one, run `go test ./internal/testing/sim -run '^TestIntentSurvey$' -survey WORKLOAD -seed N -histories 1`.
 
-| Workload and seed | Failure | Cause |
+| Workload and seed | Failure | Verdict |
 |---|---|---|
 | `policies` 42030240 | A `delete` conflict lacks a value that a revert had returned to. The deletion's author had seen that value. | The revert of a pending merge under `max` only withdraws a version, so it has no write to conflict with the deletion. |
 | `keys` 31103328 | A key shows beside a drug and dose that nobody wrote with it. No value is lost. | The key's update was reverted after `keep` had settled the row under the other key. |
-| `keys` 42033233 | The same, with the patient's own drug and the dose that `choose` picked. | Not confirmed: the check records only visible rows, and a duplicate probably hid this one during `choose`. |
-| `mixed` 42045632 | An allergy's key update is neither in effect nor in a conflict. | A later statement moved all allergies of that patient to another, and its version is on this row. Not confirmed: the row was probably a hidden duplicate then, whose move the oracle misses. |
-| `collisions` 33000075, 33002237, 33002250, 33002755 | An edit shows in another insert's row. Its value stays in a conflict. | Three inserts of one key, with several separations and reverts. Not traced further. |
-| `collisions` 33000462, 33001228 | `separate` gives the new key in a conflict. | It follows a withheld revert of an earlier separation. |
-| `collisions` 33001783 | A revert is inexact beside a hidden duplicate. | Not traced further. |
+| `mixed` 42045632 | An allergy's key update is neither in effect nor in a conflict. | The oracle's. The row was a hidden duplicate when a later statement moved all allergies of that patient, and went with them, as its `unique` conflict shows. The oracle follows only visible rows. |
+| `policies` 70266 | Under `max`, a write and its revert close a conflict, and show its greatest value instead of the prior one. | An inexact revert, and no loss: the values were concurrent. A branch's lowered value had hidden the greatest one after a `restore`, and the revert puts back only the shown value. No fix was tried. |
+| `collisions` 33002237, 33002250 | Undoing the revert of a separation hides an edit, in a conflict. | The oracle's. The edit was written for the insert that leaves, so it must not show on the row that stays. |
+| `collisions` 33002755, 33000075 | The same, after the other inserts were separated meanwhile. | The product's, and visible. The revert moves only the values that the first separation had moved, so a `delete` conflict of the vacated key holds the later edit. No fix was tried. |
+| `collisions` 33000462, 33001228 | `separate` gives the new key in a conflict. | A needless conflict. The revert of an earlier separation was withheld, so its row is still shown. The second one reuses that row, and leaves its former key and pending deletion in conflicts. No fix was tried. |
+| `collisions` 50000741 | After two reverts, the `delete` conflict of a key lacks one insert's values. | The conflict stays open, and the resolution that deleted the row had listed those values. Not traced in the code. |
+| `collisions` 50002779 | After `separate`, the old key still shows that insert's values, in a collision. | A concurrent `keep` had made them the values of all inserts. Not traced in the code. |
+| `collisions` 50002331 | Two nodes preview the revert of a separation differently: on one it closes the `delete` conflict of the separated row. Their tables are equal. | Two nodes had separated one insert, and one had deleted it. Not traced. |
+
+Of 4,000 `collisions` histories from seed 50,000,000, which were used for [four fixes](reverts-after-separations.md), 11 fail. Three are above, two are as 33002755, and three as 33000462.
+In 50002449 and 50003617 the separated row is a hidden duplicate, where the oracle does not look for it. In 50002534 the missing dose had been reverted.
 
 ## Scripts
 

@@ -59,6 +59,13 @@ Those rules left 10 failures in 3,000 stores from seed 39,001, and 16 from seed 
 | 50074, after the upgrade | A revert had removed the record of a move and left its copy. A branch's deletion of the original then left that copy shown. | The merge also looks for the move in the row's history. |
 | 52966 | `keep` of a `unique` conflict panicked, if no live version of the row had the key's latest record. | It claims the birth key. |
 
+Those rules left 5 failures in 3,000 stores from seed 56,001, and none of them showed other tables after the upgrade.
+
+| Stores | Fault | Rule now |
+|---|---|---|
+| 56485, 58087 | `restore` showed the original of a moved row, without the children that were deleted with its copy. | A `delete` conflict holds each, and a detached child is attached. `restore` of such a child returns the copy too, which at first showed the patient twice silently. A copy that returns beside its original is now in a `delete` conflict. |
+| 57877 | Competing moves had a conflict only on the old key's next row. Deleting that row ended it, and the revert of that deletion did not reopen it. | The deletion leaves a pending copy of the other move, and its revert puts back both records. |
+
 ### A general refusal does not help
 
 Single rules converge slowly, so one that fails closed was built: a revert or merge was refused if it touched a record with competing moves or a suppressed row. Of the 14 stores from the seeds 50,001 and 53,001
@@ -67,8 +74,7 @@ For that reason no check was built that a request keeps the values of open confl
 
 ## What remains
 
-With all those rules, 5 of 3,000 further stores from seed 56,001 fail when they are continued, and none shows other tables after the upgrade. So the goal of no silent loss is not met.
-In these stores, of all the sets, no conflict tells of the result:
+The goal of no silent loss is not met. In these stores, of all the sets, no conflict tells of the result:
 
 | Stores | Reading | Why it has no rule |
 |---|---|---|
@@ -76,8 +82,6 @@ In these stores, of all the sets, no conflict tells of the result:
 | 51179, 54778 | A merge of format 3 omitted a row that its branch had inserted and deleted. `keep` of the parent does not return it, or a restored branch inserts it again. | No node ever had a trace of the row. |
 | 51322 | A refresh of format 3 lost a branch's deletion of a swapped row. The merge deletes its child. | The branch holds only the child's deletion, which equals a direct one. |
 | 52918, 55208, 58357 | A resolution kept a row without repeating its values, and a concurrent `delete` of its conflict removes it. | The author of that `delete` had listed the row's values. In 52918 format 3 wrote that resolution. In the others a conflict without the values stays open. |
-| 56485, 58087 | `restore` shows the original of a moved row, without the children that were deleted with its copy. | Those refer to the copy, which is another record. A refusal was not tried. |
-| 57877 | An insert of format 3 had replaced the pending deletion of a moved row, which left a conflict only on the key's next row. Deleting that row ends it. | That conflict did not list the moved row. No rule was tried. |
 | 53463 | Competing moves left a row under two keys, and a resolution kept both. A concurrent key update changes one. | The resolution has made them two rows. |
 
 In these a conflict is open, or holds the values:
@@ -101,13 +105,12 @@ parent. That conflict is right, and format 3 missed it. In 32605 one closes, bec
 because a key update now competes with each concurrent insert that it had not seen.
 
 Of 6,000 stores of format 4, from the seeds 60,001 and 63,001, three showed [a fault of another fix](keep-hides-concurrent-insert.md), and four list other conflicts after the upgrade. Three fail when they are continued, and none has a move.
-In 60561 and 65663 the revert of a deletion leaves another version in an open conflict than before. In 63184 the revert of a revert drops a losing value from a conflict that stays open. Those three are not traced.
-After that fix, 1 of 3,000 from seed 66,001 fails, by commits that all follow the upgrade. In 68461 a merge's pending deletion is concurrent with the `separate` of its row, and so stays under the old key.
-A concurrent deletion of the other row there ends its conflict, and the separated row is shown without one. No fix was tried.
+In 60561 and 65663 the revert of a deletion leaves another version in an open conflict than before. Those two are not traced, and 63184 is [fixed](revert-drops-value-of-returned-row.md).
+After that fix, 1 of 3,000 from seed 66,001 failed, and is [fixed](separation-loses-withheld-deletion.md) too.
 
-**Cost.** A merge or revert that deletes a row which has moved away scans that table once. A merge into a store that is older than format 4 reads the parent of each child
-that it writes. The rules for 5263, 31404, 32885, 10702, 50201, 52505, 39577, 55141 and 54401 can open a conflict that format 4 would not need. A key update of a row that format 3 had moved has one more mark.
+**Cost.** A merge or revert that deletes a row which has moved away scans that table once, and so does a `restore` of a move's original or copy. A merge into a store that is older than format 4 reads the parent of each child
+that it writes. The rules for 5263, 31404, 32885, 10702, 50201, 52505, 39577, 55141, 54401, 56485 and 57877 can open a conflict that format 4 would not need. A key update of a row that format 3 had moved has one more mark.
 A store of format 4 that hid a row as in 51647 shows it after the upgrade.
 
 **Tests.** `TestSavedStoreRegressions`; `TestConcurrentCommitsKeepEarlierRowsInConflict`; the scripts `upgrade_merges_work_on_rows_that_format_3_moved`, `restore_duplicates_patient_that_format_3_renumbered`,
-`key_update_hides_equal_move_of_format_3`, `branch_changes_key_that_format_3_merged`, `insert_passes_for_move_of_format_3`, `separation_discards_row_that_format_3_moved` and `revert_of_format_3_move_returns_deleted_copy`.
+`key_update_hides_equal_move_of_format_3`, `branch_changes_key_that_format_3_merged`, `insert_passes_for_move_of_format_3`, `separation_discards_row_that_format_3_moved`, `restore_omits_children_of_format_3_copy` and `revert_of_format_3_move_returns_deleted_copy`.
