@@ -9,7 +9,9 @@
 | 50001388, 50001421 | A revert failed with "row key does not match the table's primary key". | An earlier revert had repeated, in the separated row, a deletion from before the separation. It lacked the row's key. | It gets the key. |
 | 33001783 | After a deletion and its revert, the hidden one of two rows with a key was shown. | The revert ranked a row by its first insert, and the table by its latest. | Both use the latest. |
 
+A withheld revert of a separation also lost its conflict if another node deleted the separated row, although the insert was back in the old one. The rule for [store 58087](upgrade-loses-track-of-moved-rows.md) keeps it.
+
 **Failed attempts.** Counting only the deleted row's own versions for 50000461 kept the row deleted although Dan's values had survived: without its inserts, they pass for strays if Eve has tag zero.
 Removing the reserve copies also when a revert deletes the row emptied a conflict in which they were the only values, in 50000911 and 50001939.
 
-**Tests.** Those seeds in `TestCollisionIntentHistories`; the last three cases of `testdata/reverts_of_separations`.
+**Tests.** Those seeds in `TestCollisionIntentHistories`; the last four cases of `testdata/reverts_of_separations`.

@@ -63,7 +63,8 @@ Those rules left 5 failures in 3,000 stores from seed 56,001, and none of them s
 
 | Stores | Fault | Rule now |
 |---|---|---|
-| 56485, 58087 | `restore` showed the original of a moved row, without the children that were deleted with its copy. | A `delete` conflict holds each, and a detached child is attached. `restore` of such a child returns the copy too, which at first showed the patient twice silently. A copy that returns beside its original is now in a `delete` conflict. |
+| 56485 | `restore` showed the original of a moved row, without the children that were deleted with its copy. | A `delete` conflict holds each, and a detached child is attached. `restore` of such a child returns the copy too, which at first showed the patient twice silently. A copy that returns beside its original is now in a `delete` conflict. |
+| 58087 | The revert of a move was withheld, so the row was shown twice. A concurrent deletion of the copy ended that conflict, and left the original without the copy's children. | The pending deletion is marked as that of a copy, so the conflict stays. That also holds for the revert of a separation or of a migration. |
 | 57877 | Competing moves had a conflict only on the old key's next row. Deleting that row ended it, and the revert of that deletion did not reopen it. | The deletion leaves a pending copy of the other move, and its revert puts back both records. |
 
 ### A general refusal does not help
@@ -109,7 +110,7 @@ In 60561 and 65663 the revert of a deletion leaves another version in an open co
 After that fix, 1 of 3,000 from seed 66,001 failed, and is [fixed](separation-loses-withheld-deletion.md) too.
 
 **Cost.** A merge or revert that deletes a row which has moved away scans that table once, and so does a `restore` of a move's original or copy. A merge into a store that is older than format 4 reads the parent of each child
-that it writes. The rules for 5263, 31404, 32885, 10702, 50201, 52505, 39577, 55141, 54401, 56485 and 57877 can open a conflict that format 4 would not need. A key update of a row that format 3 had moved has one more mark.
+that it writes. The rules for 5263, 31404, 32885, 10702, 50201, 52505, 39577, 55141, 54401, 56485, 57877 and 58087 can open a conflict that format 4 would not need. A key update of a row that format 3 had moved has one more mark.
 A store of format 4 that hid a row as in 51647 shows it after the upgrade.
 
 **Tests.** `TestSavedStoreRegressions`; `TestConcurrentCommitsKeepEarlierRowsInConflict`; the scripts `upgrade_merges_work_on_rows_that_format_3_moved`, `restore_duplicates_patient_that_format_3_renumbered`,

@@ -240,11 +240,11 @@ func (r *Record) ListKeys() [][]byte {
 	return keys
 }
 
-// HasDeletedCopy reports whether the revert of a migration has deleted the row, and another commit has too, or has a pending deletion. The
+// HasDeletedCopy reports whether the revert of a migration has deleted the row, and another commit has too. One of the two can be pending. The
 // row's original can be shown again. A resolution closes that conflict by writing the deletions again.
 func (r *Row) HasDeletedCopy() bool {
 	return slices.ContainsFunc(r.GetPresence(), func(version Version) bool {
-		return version.HasFlag(FlagDeletesCopy) && !version.HasFlag(FlagRowless) && version.isEffectiveDeletion() && version.Kind != commit.KindResolution
+		return version.HasFlag(FlagDeletesCopy) && !version.HasFlag(FlagRowless) && (version.isEffectiveDeletion() || r.IsDeleted()) && version.Kind != commit.KindResolution
 	}) && slices.ContainsFunc(r.GetPresence(), func(version Version) bool {
 		return version.IsDeletion() && !version.HasFlag(FlagDeletesCopy) && (!version.HasFlag(FlagRowless) || version.HasFlag(FlagFolded))
 	})

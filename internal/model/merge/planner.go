@@ -170,7 +170,7 @@ func (p *Planner) removeContent() {
 func (p *Planner) withholdDeletion(deletion Version) {
 	pending := p.newPresence(presenceValue{flags: flagDeleted, spelling: getSpelling(p.row.Versions[0].Value)}, p.generation)
 	pending.Origin = deletion.GetOrigin()
-	pending = pending.withMoveOf(&deletion)
+	pending = pending.withMoveOf(&deletion).WithFlag(FlagDeletesCopy, deletion.HasFlag(FlagDeletesCopy))
 	if tags := deletion.ListStoredTags(); tags != nil && deletion.Generation == p.generation { // see ListUndeletedTags
 		pending = pending.WithTags(tags)
 	}

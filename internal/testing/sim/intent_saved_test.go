@@ -178,6 +178,7 @@ func TestSavedStoreRegressions(t *testing.T) {
 		"withheld deletion of a collided arrival keeps its children":        55761,
 		"restore of an original holds the children of its deleted copy":     56485,
 		"deleting the next row, and its revert, leave competing moves":      57877,
+		"withheld revert of a move meets the deletion of its copy":          58087,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
