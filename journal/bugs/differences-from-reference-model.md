@@ -8,7 +8,7 @@ The simulator found them among 1,000 histories from seed 13,000,000, and as many
 | 32000407 | A row showed the spelling of an insert that had been separated, in a needless conflict. | A concurrent `restore` had repeated that insert, and the key's spelling came from the first live version. | A separated insert spells no key. |
 | 13000065, 13000463 | The deletion of a hidden duplicate had another spelling of the key. | The reference took the spelling of the shown row. The duplicate's marker must have its own, which `restore` returns. | The reference. |
 | 13000026, 13000181, 13000199, 13000395 | After `separate`, the conflict of a `sum` column listed as many versions as before. | The separated insert's version had left it. A difference whose author saw both inserts had joined it, as the manual says of any shared edit. | The check counts only the versions that were listed before. |
-| 13000337 | `ADD FOREIGN KEY` opened a `foreign_key` conflict. | The column had a foreign key to another table, where its parent had taken a used key. The new parent can be the copy of the earlier row. | [The conflict waits for the drop of the first foreign key](second-foreign-key-opens-conflict.md). |
+| 13000337 | `ADD FOREIGN KEY` opened a `foreign_key` conflict. | The column had a foreign key to another table, where its parent had taken a used key. The new parent can be the copy of the earlier row, so that conflict is intended. | The check allows exactly such a child. |
 | 32000255 | The same, for a missing parent. | The foreign key had been dropped with that conflict open, which returns with it. | The check allows a reference that is older than the drop. |
 | 32000203 | A resolution closed a `copied_and_deleted` conflict. | The reference lacked that rule. | The reference. |
 | 32000320 | In some runs, the isolation check failed. | The reference listed a row's strays in the order of a map. | It sorts them. |

@@ -15,7 +15,7 @@ A child now returns by the marks of its own reference, a deletion after the old 
 **Rejected.** Giving a copy its original's identity, and each other row a new one, needs to know at each insert that the table will become a parent. Under a new name nothing says so.
 
 **Cost.** 8 bytes for each copied parent. A child of a row that is no copy has a mark. After a copy under other keys, the `ADD` writes every child, and each late child is a conflict. A second foreign key that is
-added to the same columns counts as a move, [except for reused keys](second-foreign-key-opens-conflict.md).
+added to the same columns counts as a move.
 
 These identities caused [faults of their own](copy-identity-reaches-other-rows.md).
 

@@ -151,25 +151,15 @@ func (m *marker) adoptChild(reference referencedValue, child merge.RowID, isSele
 	})
 }
 
-// adoptChildrenOfNewForeignKeys makes the rows under a foreign key that the commit adds children of the present parents. It also ends the
-// move of one that the commit leaves without its predecessor.
+// adoptChildrenOfNewForeignKeys makes the rows under a foreign key that the commit adds children of the present parents.
 func (m *marker) adoptChildrenOfNewForeignKeys() (err error) {
 	for _, id := range slices.Sorted(maps.Keys(m.Catalog.Tables)) {
 		previous := m.Snapshot.GetCatalog().Tables[id]
 		for _, key := range m.Catalog.Tables[id].ForeignKeys {
-			if err != nil || previous == nil || previous.Drop != nil || key.Parent == nil {
-				continue
-			}
-			index := slices.IndexFunc(previous.ForeignKeys, func(other *schema.ForeignKey) bool { return other.ID == key.ID })
-			if index < 0 && (key.PreviousDropClock != 0 || m.hasMarkedParents(key)) {
+			isSame := func(other *schema.ForeignKey) bool { return other.ID == key.ID }
+			if err == nil && previous != nil && previous.Drop == nil && key.Parent != nil && !slices.ContainsFunc(previous.ForeignKeys, isSame) &&
+				(key.PreviousDropClock != 0 || m.hasMarkedParents(key)) {
 				err = m.adoptAllChildren(key)
-			}
-			if err != nil || !key.HasMoved() || isSecondForeignKey(key) {
-				continue
-			}
-			if index >= 0 && isSecondForeignKey(previous.ForeignKeys[index]) ||
-				index < 0 && key.PreviousDropClock != 0 && key.PreviousDropClock < key.FormerTargets[len(key.FormerTargets)-1].DropClock {
-				err = m.rejectChildrenOfReusedKeys(key)
 			}
 		}
 	}
@@ -180,7 +170,12 @@ func (m *marker) adoptChildrenOfNewForeignKeys() (err error) {
 func (m *marker) adoptAllChildren(key *schema.ForeignKey) error {
 	getChangedReferences := sync.OnceValues(func() (map[string]bool, error) { return m.findChangedReferences(key) })
 	formerKey := m.findFormerKey(key)
-	return m.scanChildren(key, func(reference referencedValue, child *merge.Row) error {
+	adopt := func(child *merge.Row) error {
+		values, err := projectRow(key.Child, child)
+		reference := referencedValue{key, cascade.EncodeReference(key, values)}
+		if reference.encoded == "" {
+			return err
+		}
 		parents, err := m.listParents(reference)
 		marks := child.GetReferenceMarks(key.Child, key.ChildIndex, child.BirthKey)
 		if err != nil {
@@ -202,23 +197,12 @@ func (m *marker) adoptAllChildren(key *schema.ForeignKey) error {
 			return err
 		}
 		return m.attachChild(reference, child.GetID())
-	})
-}
-
-// scanChildren visits each live row that has a reference by key.
-func (m *marker) scanChildren(key *schema.ForeignKey, visit func(reference referencedValue, child *merge.Row) error) error {
-	return m.Snapshot.ScanRows(key.Child.ID, func(_ []byte, record *merge.Record) error {
+	}
+	return m.Snapshot.ScanRows(key.Child.ID, func(_ []byte, record *merge.Record) (err error) {
 		for _, generation := range record.ListGenerations() {
-			child := record.SelectRow(generation)
-			values, err := projectRow(key.Child, child)
-			if encoded := cascade.EncodeReference(key, values); encoded != "" {
-				err = visit(referencedValue{key, encoded}, child)
-			}
-			if err != nil {
-				return err
-			}
+			err = cmp.Or(err, adopt(record.SelectRow(generation)))
 		}
-		return nil
+		return err
 	})
 }
 

@@ -78,11 +78,10 @@ func (m *marker) isHeldByCopy(reference referencedValue, source commit.TableID) 
 
 // hadLostFormerParent reports whether a child that means the identities meant was in a conflict under its former target, a primary key.
 // So it is if its parent has taken the key of another row since the creation of the present parent table or the snapshot of its copy, which can have the copy of that
-// row. A later deletion can be that of the migration. While the former foreign key is live, only the snapshot counts; see rejectChildrenOfReusedKeys.
+// row. A later deletion can be that of the migration.
 func (m *marker) hadLostFormerParent(reference referencedValue, meant []uint32, former schema.ReferenceTarget) (bool, error) {
 	table, hasHolder, hasParent := m.Catalog.Tables[former.Table], false, false
 	_, creationClock := m.Catalog.GetCreation(reference.key.Parent.ID, reference.key.ParentColumns[0].ID)
-	isSecondKey := isSecondForeignKey(reference.key)
 	isMeant := func(row *merge.Row) bool {
 		return slices.Contains(meant, max(1, row.GetIdentity(row.BirthKey)^former.IdentityMask))
 	}
@@ -91,7 +90,7 @@ func (m *marker) hadLostFormerParent(reference referencedValue, meant []uint32, 
 		if hasHolder = true; err == nil {
 			holder := record.SelectRow(id.Generation)
 			taking := findKeyTaking(holder)
-			isNewHolder := taking != nil && (taking.Clock > creationClock && !isSecondKey || m.IsMissedByCopy != nil && m.IsMissedByCopy(reference.key, taking.Dot))
+			isNewHolder := taking != nil && (taking.Clock > creationClock || m.IsMissedByCopy != nil && m.IsMissedByCopy(reference.key, taking.Dot))
 			hasParent = isMeant(holder) && !holder.HasCollision(table) && (table == reference.key.Parent || !isNewHolder)
 		}
 		return err
@@ -106,43 +105,6 @@ func (m *marker) hadLostFormerParent(reference referencedValue, meant []uint32, 
 	return len(record.Versions) > 0 && !slices.ContainsFunc(slices.Collect(record.IterateRows()), func(row *merge.Row) bool {
 		return isMeant(row) && row.IsDeleted() && row.Versions[0].Clock > creationClock && (row.Versions[0].Clock > former.DropClock || m.Snapshot.IsEmpty(table.ID))
 	}), nil
-}
-
-// isSecondForeignKey reports whether the columns of key also have a live foreign key to its last former target.
-func isSecondForeignKey(key *schema.ForeignKey) bool {
-	return key.HasMoved() && slices.ContainsFunc(key.Child.ForeignKeys, func(other *schema.ForeignKey) bool {
-		return other.Parent != nil && other.HasSameColumns(key) && other.ParentIndex == other.Parent.Primary && other.Parent.ID == key.FormerTargets[len(key.FormerTargets)-1].Table
-	})
-}
-
-// rejectChildrenOfReusedKeys applies to the commit after which key is no second foreign key, so that its addition was a move. It completes
-// hadLostFormerParent for the children that the addition has adopted.
-func (m *marker) rejectChildrenOfReusedKeys(key *schema.ForeignKey) error {
-	former := key.FormerTargets[len(key.FormerTargets)-1]
-	table, declarationClock := m.Snapshot.GetCatalog().Tables[former.Table], m.Catalog.GetDeclarationClock(key)
-	_, creationClock := m.Catalog.GetCreation(key.Parent.ID, key.ParentColumns[0].ID)
-	if table == nil || table.ID == key.Parent.ID || !former.IsPrimaryKey {
-		return nil
-	}
-	return m.scanChildren(key, func(reference referencedValue, child *merge.Row) error {
-		encoded := []byte(reference.encoded)
-		if cascade.GetReferenceVersion(key, child).Clock > declarationClock || child.GetReferenceMarks(key.Child, key.ChildIndex, child.BirthKey).IsForFormerTarget(key, encoded) {
-			return nil
-		}
-		isNewHolder := false
-		err := m.Snapshot.FindRowIDs(table, table.Primary, encoded, func(id merge.RowID) error {
-			record, err := m.Snapshot.CopyRecord(table.ID, []byte(id.Key))
-			if err == nil {
-				taking := findKeyTaking(record.SelectRow(id.Generation))
-				isNewHolder = taking != nil && creationClock < taking.Clock && taking.Clock < declarationClock
-			}
-			return err
-		})
-		if !isNewHolder || err != nil {
-			return err
-		}
-		return m.rejectParents(reference, child)
-	})
 }
 
 // findKeyTaking returns the version by which row got a primary key that another row can have had, or nil.
@@ -183,14 +145,8 @@ func (m *marker) detachFromCopy(reference referencedValue, formerKey *schema.For
 	}) {
 		return err
 	}
-	return m.rejectParents(reference, child)
-}
-
-// rejectParents leaves child in a foreign_key conflict, which does not refuse the commit.
-func (m *marker) rejectParents(reference referencedValue, child *merge.Row) error {
-	key, encoded := reference.key, []byte(reference.encoded)
 	m.Orphans = append(m.Orphans, Orphan{key, encoded, bytes.Clone(child.GetKey(child.BirthKey))})
-	_, err := m.extendOperation(key.Child, bytes.Clone(child.BirthKey), func(_ *merge.Record, draft *merge.Draft) bool {
+	_, err = m.extendOperation(key.Child, bytes.Clone(child.BirthKey), func(_ *merge.Record, draft *merge.Draft) bool {
 		draft.SelectRow(child.GetGeneration())
 		draft.RejectParents(key, encoded)
 		return true

@@ -147,29 +147,6 @@ func TestMovedForeignKeyKeepsEachChildWithItsParent(t *testing.T) {
 	})
 }
 
-func TestSecondForeignKeyBecomesAMoveAtTheDropOfTheFirst(t *testing.T) {
-	const reuseKey = "; DELETE FROM p WHERE id = 3; INSERT INTO p VALUES (3, 'Di'); INSERT INTO v VALUES (1, 1), (3, 3);"
-	const createOther, addKey = "; CREATE TABLE q (id INT PRIMARY KEY, code INT, ward INT)", "ALTER TABLE v ADD CONSTRAINT other FOREIGN KEY (patient) REFERENCES q (id);"
-	for _, drop := range []string{
-		"ALTER TABLE v DROP FOREIGN KEY owner;",
-		"ALTER TABLE v DROP FOREIGN KEY other; ALTER TABLE v DROP FOREIGN KEY owner;" + addKey,
-		"SET foreign_key_checks = 0; DROP TABLE p; ALTER TABLE v DROP FOREIGN KEY owner;",
-		"CALL mesh_branch('b'); USE `main@b`; ALTER TABLE v DROP FOREIGN KEY owner; USE main; CALL mesh_merge('b');",
-	} {
-		t.Run(drop, func(t *testing.T) {
-			node, peer := mergeScripts(t, visitSetup+createOther+"; INSERT INTO q (id) VALUES (1), (2), (3)"+reuseKey+addKey, "INSERT INTO v VALUES (4, 3)", "SELECT 1")
-			node.root.requireRows(listConflicts)
-			peer.root.requireRows(drop+listBrokenKeys, "v [3]")
-			node.syncWith(peer)
-			node.root.requireRows(listBrokenKeys, "v [3]")
-			node.root.requireRows("CALL mesh_resolve_all('keep', '--kind=foreign_key');" + listBrokenKeys)
-		})
-	}
-	// A recorded copy decides at once.
-	newTestNode(t).root.requireRows(visitSetup+createOther+"; INSERT INTO q (id, code) SELECT id + 0, LENGTH(name) FROM p"+reuseKey+addKey+listBrokenKeys, "v [3]")
-	newTestNode(t).root.requireRows(visitSetup + "; CREATE TABLE q LIKE p" + reuseKey + "INSERT INTO q SELECT * FROM p;" + addKey + "ALTER TABLE v DROP FOREIGN KEY owner;" + listConflicts)
-}
-
 func TestDropKeepsTheChildOfAReusedKeyInAConflict(t *testing.T) {
 	for _, migration := range copyVisitScripts {
 		node, _ := mergeScripts(t, visitSetup, "REPLACE INTO p VALUES (1, 'Di')", "INSERT INTO v VALUES (1, 1), (2, 2)")

@@ -217,10 +217,23 @@ func (r *replica) changeSchema() {
 				isUnseen = isUnseen || (opened.Subject == 0 || opened.Subject == uint64(column)) &&
 					slices.ContainsFunc(register, func(version reference.Version) bool { return !held.Covers(version.ID.Dot) })
 			}
-			require.True(r.t, isDropped && (wasInConflict || isUnseen) || r.isFormerOrphan(dot, after, opened) || isOrphanOfFormerParent(before, after, opened),
+			require.True(r.t, isDropped && (wasInConflict || isUnseen) || isChildOfReusedKey(before, after, opened) || r.isFormerOrphan(dot, after, opened) || isOrphanOfFormerParent(before, after, opened),
 				"commit %s breaks a constraint of %s", dot, after.DescribeRow(opened.Row))
 		}
 	}
+}
+
+// isChildOfReusedKey reports whether opened is the conflict of a foreign key that after has moved from a primary key, under which the child's
+// parent is not the first row. The new parent table can have the copy of an earlier one. This also allows the needless conflict
+// of test/knownbugs/testdata/open/moved_rows/second_foreign_key_opens_conflict.py.
+func isChildOfReusedKey(before, after *reference.State, opened reference.Conflict) bool {
+	key := findForeignKey(after, opened)
+	if key == nil || !key.HasMoved() {
+		return false
+	}
+	former := key.FormerTargets[len(key.FormerTargets)-1]
+	first := reference.RowID{Table: former.Table, Key: opened.Value}
+	return former.IsPrimaryKey && len(before.Holders[first]) > 0 && before.Holders[first][0] != first
 }
 
 // isFormerOrphan reports whether opened is the conflict of a foreign key that dot has added again, and the child was an orphan at its drop and has

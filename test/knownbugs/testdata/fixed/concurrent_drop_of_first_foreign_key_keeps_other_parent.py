@@ -1,5 +1,5 @@
 """A client copies patients in a way that the node cannot recognize, and a key is then reused. One node adds a foreign key to the copy while another
-drops the old one. The new patient's visit joins the earlier patient without a conflict. In the control, the drop has seen the addition.
+drops the old one. The new patient's visit must not join the earlier patient without a conflict. In the control, the drop has seen the addition.
 """
 
 from harness import IS_CONTROL, assert_rows_or_conflict, create_cluster, sync_nodes
