@@ -9,7 +9,7 @@ A tester, a model, found it on running nodes. A client read a table and wrote co
 | Fact | Use |
 |---|---|
 | The first query of each table after each schema change, and its last scan. Lookups by equality do not count. | They are the sources of a new table or column whose writer has read no table of a similar size itself, once it has half as many rows. Several writers count together until the source is scanned again. |
-| A connection has scanned a table, and has then written rows of another. | Its own drop covers only that scan, apart from the columns that it has changed and the rows that its node has deleted since. |
+| A connection has scanned a table, and has then written rows of another. | Its own drop covers only that scan, apart from [its own later writes](drop-loses-write-after-further-migration-step.md). |
 | A connection has written most rows of a new table or column after a query. | Any drop on the node covers only that query. |
 
 **Rejected.**
@@ -27,14 +27,14 @@ A tester, a model, then found these faults of the first version. Each has a scri
 | Fault | Rule now |
 |---|---|
 | Any drop on the node counted a scan that writes of half as many rows had followed, so a worker that read the clinics and inserted sessions made later edits conflicts. | Undone: only that connection's own drop counts it. |
-| Any write of the scanned table, or a backup of it, voided the scan. | Only an insert or key update does, or a copy before the scan has fed a write. |
+| Any write of the scanned table, or a backup of it, voided the scan. | Only a copy before the scan has fed a write does. |
 | A writer's scan of a lookup table excluded the other connections' queries, and its own reads by key did not. | Any read of a table with over half as many rows excludes them. |
 
 **Cost.** Each query that is no lookup takes a mutex of the node, and each written row visits each table that its connection has scanned; speed was not measured. More drops list rows: an import into a new table
 makes each scanned table of under twice its size a source until `gc` prunes that commit.
 
 **One row for each.** The undone rule returned in a narrower form, for a script that copies a table and exits before an operator drops it. The connection must have written exactly as many rows of one table as it had scanned, and
-only the drop of the whole table or database counts that. A further row or scan of the connection withdraws it, and so does a table that has doubled or halved. A job that writes one row for each of a table's, such as an invoice,
+only the drop of the whole table or database counts that. A further row or a repeated scan of the connection withdraws it, and so does a table that has doubled or halved. A job that writes one row for each of a table's, such as an invoice,
 is no copy, and that table's drop now lists the later edits needlessly. The node cannot tell the two apart, so it fails closed.
 
 **Open.** In the other cases with a target that had rows, the node sees what it sees of an application: a scan, inserts into a table in use, an edit and a drop. The written values can be any function of the read ones.

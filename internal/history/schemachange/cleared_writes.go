@@ -111,10 +111,12 @@ func (d *drop) findClearings(copied objectCopy, comparison *rowComparison) (clea
 	}
 	// The node of the copy has moved rows if it has emptied the table, or deleted as many as were copied.
 	isLastOwn := slices.ContainsFunc(ownDeletions, func(deletion ownDeletion) bool { return deletion.dot == last })
-	if copied.PrecedesOwnDeletion || len(d.clearingRecords) == 0 && d.view.GetTableCounts(d.table.ID).Rows == 0 && isLastOwn || insertCount > 0 && ownDeletionCount >= insertCount {
+	if len(d.clearingRecords) == 0 && d.view.GetTableCounts(d.table.ID).Rows == 0 && isLastOwn || insertCount > 0 && ownDeletionCount >= insertCount {
 		steps := selectSteps(ownDeletions)
 		for _, deletion := range ownDeletions {
-			found[deletion.dot] = &clearing{dot: deletion.dot, isStep: steps[deletion.dot] || copied.PrecedesOwnDeletion, runs: []causal.Dot{copied.lastRun.Dot}}
+			// No setting records the copy of a scan, nor then the connection of a deletion.
+			isStep := steps[deletion.dot] && (deletion.Connection != 0 || !copied.FollowsTableScan)
+			found[deletion.dot] = &clearing{dot: deletion.dot, isStep: isStep, runs: []causal.Dot{copied.lastRun.Dot}}
 		}
 	}
 	return found, nil
@@ -203,26 +205,31 @@ func (d *drop) followsCopy(dot causal.Dot, clock causal.Clock, copied objectCopy
 	return order.isAncestor(cmp.Or(copied.writer, creation)), err
 }
 
-// rewindClearings returns row, of record, as it was before the commits of found cleared it, and one of those. It returns row and nil if none
+// isOwnWrite reports whether the drop hides version, and the connection of copied has written it.
+func (d *drop) isOwnWrite(version *merge.Version, copied objectCopy) bool {
+	return copied.isOwnCommit(version.Dot) && d.dropsColumn(version.Column.GetOwner())
+}
+
+// rewindClearings returns row, of record, as it was before the commits of found cleared it, or the connection of copied wrote it, and one of those. It returns row and nil if none
 // did, and row and that commit if the node lacks the prior values.
-func (d *drop) rewindClearings(record *merge.Record, row *merge.Row, found clearings) (*merge.Row, *clearing, error) {
+func (d *drop) rewindClearings(record *merge.Record, row *merge.Row, copied objectCopy, found clearings) (*merge.Row, *clearing, error) {
 	var undone []causal.Dot
 	for index := range row.Versions {
-		if version := &row.Versions[index]; found[version.Dot] != nil && d.isRemoval(version) {
+		if version := &row.Versions[index]; found[version.Dot] != nil && d.isRemoval(version) || d.isOwnWrite(version, copied) {
 			undone = append(undone, version.Dot)
 		}
 	}
 	if undone == nil {
 		return row, nil, nil
 	}
-	past := new(merge.Record)
+	past, first := new(merge.Record), cmp.Or(found[undone[0]], &clearing{dot: undone[0]})
 	supersessions, err := d.rows.GetHistory(d.table.ID, record.BirthKey, record)
 	timeline := merge.NewTimeline(record, supersessions)
 	if err == nil {
-		err = timeline.Rewind(past, func(dot causal.Dot) bool { return slices.Contains(undone, dot) })
+		err = timeline.Rewind(past, func(dot causal.Dot) bool { return slices.Contains(undone, dot) || copied.isOwnCommit(dot) })
 	}
 	if errors.Is(err, commitlog.ErrHistoryPending) || errors.Is(err, merge.ErrContentCollected) || err == nil && !timeline.HasRecord(undone[0]) {
-		return row, found[undone[0]], nil
+		return row, first, nil
 	}
-	return past.SelectRow(row.GetGeneration()), found[undone[0]], err
+	return past.SelectRow(row.GetGeneration()), first, err
 }

@@ -38,6 +38,8 @@ type Copy struct {
 	FollowsTableScan bool `json:"-"`
 	// PrecedesOwnDeletion is true if that connection has deleted rows of Source afterwards. It is not stored.
 	PrecedesOwnDeletion bool `json:"-"`
+	// IsOwnCommit, unless it is nil, reports whether that connection has written Source in a later commit. It is not stored.
+	IsOwnCommit func(causal.Dot) bool `json:"-"`
 	// PrecedesOwnWrite is true if the transaction has changed Source afterwards.
 	PrecedesOwnWrite bool `json:",omitzero"`
 	// Snapshot is the version vector that was read.
@@ -47,6 +49,8 @@ type Copy struct {
 	// Runs lists, in the record of a clearing, the last commit of each recorded statement that has read Source.
 	Runs []causal.Dot `json:",omitempty"`
 }
+
+func (c *Copy) isOwnCommit(dot causal.Dot) bool { return c.IsOwnCommit != nil && c.IsOwnCommit(dot) }
 
 func (c *Copy) hasSameTarget(other Copy) bool {
 	return c.Target == other.Target && c.TargetColumn == other.TargetColumn

@@ -25,7 +25,7 @@ func (d *drop) findMissedWrites(copied objectCopy) error {
 	if err != nil {
 		return err
 	}
-	d.followsClearing = d.followsClearing || len(found)+len(d.clearingRecords) > 0
+	d.followsClearing = d.followsClearing || len(found)+len(d.clearingRecords) > 0 || copied.PrecedesOwnDeletion
 	// row is present or, unless undone is nil, what that was before it.
 	addChanges := func(record *merge.Record, row, present *merge.Row, undone *clearing) error {
 		changed := d.findChanges(row, present, copied, found)
@@ -49,7 +49,7 @@ func (d *drop) findMissedWrites(copied objectCopy) error {
 	}
 	err = d.view.ScanRows(d.table.ID, func(_ []byte, record *merge.Record) error {
 		for present := range record.IterateRows() {
-			past, undone, err := d.rewindClearings(record, present, found)
+			past, undone, err := d.rewindClearings(record, present, copied, found)
 			if err == nil {
 				err = addChanges(record, present, present, nil)
 			}
@@ -194,7 +194,7 @@ func (d *drop) findChanges(row, present *merge.Row, copied objectCopy, found cle
 			restoration = version.Dot
 		}
 		if isCopied || d.column == nil && (isPresence || version.Column == commit.KeyColumn) {
-			if isDeletion(version) && version.HasFlag(merge.FlagRowless) || found[version.Dot] != nil && found[version.Dot].isStep && d.isRemoval(version) {
+			if isDeletion(version) && version.HasFlag(merge.FlagRowless) || found[version.Dot] != nil && found[version.Dot].isStep && d.isRemoval(version) || copied.isOwnCommit(version.Dot) {
 				continue
 			}
 			write := lateWrite{column: column, dot: version.Dot, followsCopy: version.Dot == copied.writer}

@@ -16,8 +16,8 @@ import (
 // clientCopies finds the copies that a connection can have made through its client or variables. Nothing says from which query a value comes.
 type clientCopies struct {
 	reads map[commit.TableID]*clientRead
-	// tableScans lists the last scan of each table, for a drop by the connection itself.
-	tableScans []tableScan
+	// tableScans lists, oldest first, the last scan of each table and the earlier ones that have targets.
+	tableScans []*tableScan
 	// fills lists the values of fillsByTarget that have sources.
 	fillsByTarget map[fillTarget]*clientFill
 	fills         []*clientFill
@@ -34,36 +34,6 @@ type clientRead struct {
 	writeCount uint64
 	// hasRange is true if a query was no lookup by equality.
 	hasRange bool
-}
-
-// tableScan is a query without an index, with the other tables that the connection has then written.
-type tableScan struct {
-	tableRead
-	// rowCount is that of the scanned table, and targets has the number of rows written since in each other table.
-	rowCount int64
-	targets  []scanTarget
-	// published lists the copies that publishCopies has last derived from the scan.
-	published []*publishedScan
-	// hasOwnDeletion is true once the connection has deleted a row of the scanned table.
-	hasOwnDeletion bool
-}
-
-type scanTarget struct {
-	table    commit.TableID
-	rowCount int64
-}
-
-func (s *tableScan) withdrawCopies() {
-	for _, published := range s.published {
-		published.isWithdrawn.Store(true)
-	}
-	s.published = nil
-}
-
-func (s *tableScan) toClientCopy(target commit.TableID) schemachange.Copy {
-	copied := s.toCopy(target, 0)
-	copied.IsByClient, copied.FollowsTableScan, copied.PrecedesOwnDeletion = true, true, s.hasOwnDeletion
-	return copied
 }
 
 // fillTarget is an added column, or the rows of table if column is zero.
@@ -136,46 +106,19 @@ func (s *Scan) recordClientRead(lookup sql.IndexLookup) {
 	read.hasRange = true
 	s.transaction.provider.copies.addQuery(s.source, current, lookup.IsEmpty())
 	if lookup.IsEmpty() {
-		copies.removeTableScan(definition.ID)
-		copies.tableScans = append(copies.tableScans, tableScan{tableRead: current, rowCount: s.source.countRows(definition)})
+		copies.addTableScan(read.tableRead, s.source.countRows(definition))
 	}
-}
-
-func (c *clientCopies) removeTableScan(table commit.TableID) {
-	if index := c.findTableScan(table); index >= 0 {
-		c.tableScans[index].withdrawCopies()
-		c.tableScans = slices.Delete(c.tableScans, index, index+1)
-	}
-}
-
-func (c *clientCopies) findTableScan(table commit.TableID) int {
-	return slices.IndexFunc(c.tableScans, func(scan tableScan) bool { return scan.table.ID == table })
 }
 
 // recordStatementCopy notes a statement of the connection that copies source into target. That replaces a scan which has fed no write.
 func (c *clientCopies) recordStatementCopy(source, target commit.TableID) {
-	if index := c.findTableScan(source); index >= 0 && c.tableScans[index].targets == nil {
-		c.removeTableScan(source)
-	}
+	c.tableScans = slices.DeleteFunc(c.tableScans, func(scan *tableScan) bool { return scan.table.ID == source && len(scan.targets) == 0 })
 	c.addCopyTarget(target)
 }
 
 func (c *clientCopies) addCopyTarget(target commit.TableID) {
 	if !slices.Contains(c.copyTargets, target) {
 		c.copyTargets = append(c.copyTargets, target)
-	}
-}
-
-// traceScannedWrite keeps the connection's change of a row of table from counting as a write that its own scan has missed.
-func (c *clientCopies) traceScannedWrite(table *schema.Table, before, after []value.Value, isChanged func(commit.ColumnID) bool) {
-	switch index := c.findTableScan(table.ID); {
-	case index < 0:
-	case after == nil:
-		c.tableScans[index].hasOwnDeletion = true
-	case before == nil || !hasSameKey(table, table.Primary, before, after):
-		c.removeTableScan(table.ID)
-	case slices.ContainsFunc(c.tableScans[index].columns, isChanged):
-		c.tableScans[index].columns = slices.DeleteFunc(slices.Clone(c.tableScans[index].columns), isChanged)
 	}
 }
 
@@ -221,24 +164,13 @@ func (t *Transaction) publishCopies(written *source) {
 			}
 		}
 	}
-	for index := range copies.tableScans {
-		if scan := &copies.tableScans[index]; scan.branchName == written.branchName {
-			scan.withdrawCopies()
-			for _, target := range scan.targets {
-				if target.rowCount == scan.rowCount {
-					published := &publishedScan{Copy: scan.toClientCopy(target.table), rowCount: scan.rowCount}
-					scan.published = append(scan.published, published)
-					t.provider.copies.publishScan(written, published)
-				}
-			}
-		}
-	}
+	t.publishScans(written)
 }
 
 func (w rowWriter) traceFills(table *schema.Table, before, after []value.Value, isChanged func(commit.ColumnID) bool) error {
 	copies := &w.transaction.clientCopies
 	if !w.transaction.Statement.isClearing {
-		copies.traceScannedWrite(table, before, after, isChanged)
+		copies.traceScannedWrite(table.ID, after == nil)
 	}
 	if copies.writeCount++; after == nil {
 		return nil
@@ -257,15 +189,7 @@ func (w rowWriter) traceFills(table *schema.Table, before, after []value.Value, 
 	if w.path.Depth > 0 || slices.Contains(w.transaction.Statement.copiedTables, table.ID) {
 		return nil
 	}
-	for index := range copies.tableScans {
-		if scan := &copies.tableScans[index]; scan.table.ID != table.ID && scan.branchName == w.source.branchName {
-			if position := slices.IndexFunc(scan.targets, func(target scanTarget) bool { return target.table == table.ID }); position >= 0 {
-				scan.targets[position].rowCount++
-			} else {
-				scan.targets = append(scan.targets, scanTarget{table.ID, 1})
-			}
-		}
-	}
+	copies.countTargetRow(w.source.branchName, table.ID)
 	if before == nil {
 		return w.extendFill(table, 0, nil)
 	}

@@ -97,6 +97,75 @@ func (t assignmentTracer) recordRowCopy(insert *plan.InsertInto, origins []*sql.
 	return t.recordStatement(opened, statement)
 }
 
+// recordUpsertCopies records the added columns that insert, if it is an upsert or a REPLACE, fills from older ones of their own table.
+func (t assignmentTracer) recordUpsertCopies(insert *plan.InsertInto, source, target *table) error {
+	definition := target.definition
+	if !canMigrate(source, target) || source.definition.ID != definition.ID || !insert.IsReplace && !insert.OnDupExprs.HasUpdates() {
+		return nil
+	}
+	opened, err := getTransaction(t.ctx).openForWrite(t.ctx, target.branchName)
+	for _, column := range definition.Columns {
+		if err != nil || !column.IsAdded || !column.IsStored {
+			continue
+		}
+		statement := schemachange.Copy{Source: definition.ID, Target: definition.ID, TargetColumn: column.ID}
+		for _, input := range definition.Columns {
+			if input.IsStored && isNewer(opened.GetCatalog(), definition, column.ID, definition, input.ID) && t.upsertsFromColumn(insert, definition, column, input) {
+				statement.SourceColumns = append(statement.SourceColumns, input.ID)
+			}
+		}
+		if slices.Sort(statement.SourceColumns); len(statement.SourceColumns) > 0 {
+			statement.IsComplete = insert.IsReplace && !containsNode(t.ctx, insert.Source, isFilter)
+			err = t.recordStatement(opened, statement)
+		}
+	}
+	return err
+}
+
+// upsertsFromColumn reports whether the value that insert gives to column of an existing row can depend on input. Both are of table.
+func (t assignmentTracer) upsertsFromColumn(insert *plan.InsertInto, table *schema.Table, column, input *schema.Column) bool {
+	if insert.IsReplace {
+		return t.selectsFromColumn(insert, table, column.Name, input)
+	}
+	selected := assignmentTracer{ctx: t.ctx, root: insert.Source}
+	return slices.ContainsFunc(insert.OnDupExprs.ExplicitUpdateExprs(), func(assignment sql.Expression) bool {
+		assigned, isField := assignment.Children()[0].(*expression.GetField)
+		operand := assignment.Children()[1]
+		return isField && strings.EqualFold(assigned.Name(), column.Name) && (selected.readsColumn(operand, nil, table, input) ||
+			t.containsExpression(operand, func(inspected sql.Expression) bool {
+				field, isField := inspected.(*expression.GetField)
+				return isField && (isComputedFrom(table, table.GetColumn(field.Name()), input) || t.selectsFromColumn(insert, table, field.Name(), input))
+			}))
+	})
+}
+
+// selectsFromColumn reports whether the value that the query of insert has for the column name can depend on input. Both are of table.
+func (t assignmentTracer) selectsFromColumn(insert *plan.InsertInto, table *schema.Table, name string, input *schema.Column) bool {
+	index := slices.Index(table.Columns, table.GetColumn(name))
+	if len(insert.ColumnNames) > 0 {
+		index = slices.IndexFunc(insert.ColumnNames, func(listed string) bool { return strings.EqualFold(listed, name) })
+	}
+	if index < 0 {
+		return false
+	}
+	query := insert.Source.Children()[0]
+	for {
+		projection, isProjection := query.(*plan.Project)
+		_, isNamed := query.(sql.Nameable)
+		if isProjection && index < len(projection.Projections) && !containsNode(t.ctx, projection.Child, isProjector) {
+			return assignmentTracer{ctx: t.ctx, root: query}.readsColumn(projection.Projections[index], nil, table, input)
+		} else if isProjector(query) || isNamed || len(query.Children()) != 1 {
+			return t.listReadColumns(query).contains(table, input)
+		}
+		query = query.Children()[0]
+	}
+}
+
+func isProjector(node sql.Node) bool {
+	_, hasProjections := node.(sql.Projector)
+	return hasProjections
+}
+
 // looksUpRows reports whether query selects its rows by constant values of an index, as an application does for one entity.
 func (t assignmentTracer) looksUpRows(query sql.Node) bool {
 	return containsNode(t.ctx, query, func(node sql.Node) bool {

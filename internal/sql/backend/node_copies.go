@@ -55,7 +55,7 @@ type publishedCopy struct {
 	nodeRowCount *atomic.Int64
 }
 
-// publishedScan is a tableScan after which its connection has written as many rows of one table as it had. Further rows or another scan withdraw it.
+// publishedScan is a tableScan after which its connection has written as many rows of one table as it had. Further rows or a repetition of the scan withdraw it.
 type publishedScan struct {
 	schemachange.Copy
 	rowCount    int64

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -79,6 +80,58 @@ func TestDropListsTheEditThatACopyBySeveralConnectionsMissed(t *testing.T) {
 				runOnConnections(t, append(test.steps[:len(test.steps):len(test.steps)], drop)...).requireRows(listConflicts)
 			})
 		}
+	}
+}
+
+func TestDropListsTheMissedWriteDespiteFurtherStepsOfTheMigration(t *testing.T) {
+	const listFirstRow = "SELECT kind FROM mesh_conflicts WHERE CAST(row_key AS CHAR) = '[1]'"
+	copying := []string{"admin: INSERT INTO rx VALUES (4, 'd', 1), (5, 'e', 1)", createAmounts, formatAmountInserts("admin", 9), readDoses, formatAmountInserts("reader", 1, 2, 3, 4, 5)}
+	for _, step := range []string{
+		"UPDATE rx SET dose = 0 WHERE id = 3",
+		"UPDATE rx SET dose = 0 WHERE id = 1; UPDATE rx SET dose = 2 WHERE id = 1",
+		"INSERT INTO rx VALUES (7, 'g', 1)",
+		"UPDATE rx SET id = 7 WHERE id = 3",
+		"DELETE FROM rx WHERE id = 3",
+		"DELETE FROM rx WHERE id < 3; DELETE FROM rx WHERE id < 9",
+		"SELECT COUNT(*) FROM rx WHERE dose > 0",
+		"SELECT id FROM rx WHERE drug = 'x'; CREATE TABLE steps (id INT PRIMARY KEY); INSERT INTO steps VALUES (1)",
+		"SELECT * FROM rx",
+	} {
+		for _, write := range []string{"", "user: " + editDose, "peer: " + editDose, "user: DELETE FROM rx WHERE id = 1"} {
+			for _, drop := range []string{"reader: " + dropDoseTable, "admin: " + dropDoseTable, "reader: " + dropDoseColumn} {
+				// Another connection's drop takes a repeated scan for that of a worker.
+				if step == "SELECT * FROM rx" && strings.HasPrefix(drop, "admin") || strings.Contains(write+step, "DELETE") && strings.HasSuffix(drop, dropDoseColumn) {
+					continue
+				}
+				t.Run(step+","+write+","+drop, func(t *testing.T) {
+					t.Parallel()
+					if write == "" {
+						runOnConnections(t, slices.Concat(copying, []string{"reader: " + step, drop})...).requireRows(listConflicts)
+					} else {
+						runOnConnections(t, slices.Concat(copying, []string{write, "reader: " + step, drop})...).requireRows(listFirstRow, "schema")
+					}
+				})
+			}
+		}
+	}
+}
+
+func TestDropListsTheEditThatAnUpsertOfTheSameTableMissed(t *testing.T) {
+	for _, copying := range []string{
+		"INSERT INTO rx (id, mg) SELECT id, dose * 1000 FROM rx AS old ON DUPLICATE KEY UPDATE mg = VALUES(mg)",
+		"INSERT INTO rx (id, mg) SELECT * FROM (SELECT id, dose * 1000 AS n FROM rx) AS new ON DUPLICATE KEY UPDATE mg = new.n",
+		"INSERT INTO rx (id) SELECT id FROM rx AS old ON DUPLICATE KEY UPDATE mg = rx.dose * 1000",
+		"INSERT INTO rx (id) SELECT id FROM rx AS old ON DUPLICATE KEY UPDATE mg = old.dose * 1000",
+		"REPLACE INTO rx SELECT id, drug, dose, dose * 1000 FROM rx",
+		"REPLACE INTO rx SELECT id, drug, dose, dose * 1000 FROM rx WHERE id < 2; REPLACE INTO rx SELECT id, drug, dose, dose * 1000 FROM rx WHERE id >= 2",
+	} {
+		t.Run(copying, func(t *testing.T) {
+			t.Parallel()
+			copying := "admin: ALTER TABLE rx ADD mg INT;" + copying
+			runOnConnections(t, copying, "user: "+editDose, "peer: "+dropDoseColumn).requireRows(listSchemaConflict, "[1]")
+			runOnConnections(t, copying, "peer: "+dropDoseColumn).requireRows(listConflicts)
+			runOnConnections(t, copying, "user: UPDATE rx SET drug = 'x'", "admin: ALTER TABLE rx DROP drug").requireRows(listConflicts)
+		})
 	}
 }
 

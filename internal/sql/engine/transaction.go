@@ -309,7 +309,11 @@ func (s *Session) commitLocally(ctx *sql.Context) (backend.CommitResult, error) 
 			return backend.CommitResult{}, err
 		}
 	}
-	return s.transaction.Commit(ctx, getAuthor(ctx), getVariable[string](ctx, messageVariable))
+	result, err := s.transaction.Commit(ctx, getAuthor(ctx), getVariable[string](ctx, messageVariable))
+	if err == nil {
+		s.transaction.TraceCommit(result)
+	}
+	return result, err
 }
 
 func (s *Session) commit(ctx *sql.Context) (backend.CommitResult, error) {
