@@ -3,11 +3,14 @@ package backend
 import (
 	"cmp"
 	"context"
+	"encoding/binary"
+	"fmt"
 	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/vitess/go/mysql"
 
+	"meshdb/internal/model/commit"
 	"meshdb/internal/model/schema"
 	"meshdb/internal/model/value"
 	"meshdb/internal/storage/autoincrement"
@@ -189,7 +192,8 @@ func (t *Transaction) advanceKeysPast(table *schema.Table, key uint64) (isAdvanc
 // setNextKey applies the table option AUTO_INCREMENT = nextKey.
 func setNextKey(ctx *sql.Context, table *schema.Table, branchName string, nextKey uint64) error {
 	transaction, position := getTransaction(ctx), findAutoIncrementPosition(table)
-	if _, err := transaction.openForWrite(ctx, branchName); err != nil || position < 0 || nextKey <= 1 {
+	target, err := transaction.openForWrite(ctx, branchName)
+	if err != nil || position < 0 || nextKey <= 1 {
 		return err
 	}
 	isAdvanced, err := transaction.advanceKeysPast(table, nextKey-1)
@@ -197,7 +201,33 @@ func setNextKey(ctx *sql.Context, table *schema.Table, branchName string, nextKe
 		ctx.Warn(mysql.ERUnknownError, "AUTO_INCREMENT = %d has no effect on table %s: it applies only to the founder's keys, below %d",
 			nextKey, table.Name, autoincrement.FounderRangeEnd)
 	}
+	if !isAdvanced || err != nil || branchName != "" || table.IsLocal {
+		return err
+	}
+	replicatedKey, err := findReplicatedCounter(target, table)
+	if err == nil && nextKey > replicatedKey {
+		target.SetSetting(commit.Setting{Key: formatNextKeySetting(table), Value: binary.AppendUvarint(nil, nextKey)})
+	}
 	return err
+}
+
+// formatNextKeySetting returns the key of the setting by which other nodes know the founder's AUTO_INCREMENT = N, which no row shows.
+func formatNextKeySetting(table *schema.Table) string {
+	return fmt.Sprintf("next-key/%016x", uint64(table.ID))
+}
+
+// findReplicatedCounter is findCounter without this node's cursor.
+func findReplicatedCounter(opened *source, table *schema.Table) (nextKey uint64, _ error) {
+	reader := newKeyReader(opened.Transaction, table, findAutoIncrementPosition(table))
+	defer reader.close()
+	var upper []byte
+	if !table.IsLocal {
+		upper = reader.encodeKey(autoincrement.FounderRangeEnd)
+	}
+	takenKey, err := reader.findTakenKeyBelow(upper)
+	settings, listErr := opened.GetView().ListSettings(formatNextKeySetting(table))
+	declaredKey, _ := binary.Uvarint(settings[formatNextKeySetting(table)])
+	return max(takenKey+1, declaredKey), cmp.Or(err, listErr)
 }
 
 func findAutoIncrementPosition(table *schema.Table) int {
@@ -226,15 +256,9 @@ func (t *table) findCounter(ctx *sql.Context) (nextKey uint64, isCounting bool, 
 	if err != nil {
 		return 1, false, err
 	}
-	reader := newKeyReader(source.Transaction, t.definition, position)
-	defer reader.close()
-	var upper []byte
-	if !t.definition.IsLocal {
-		upper = reader.encodeKey(autoincrement.FounderRangeEnd)
-	}
-	takenKey, err := reader.findTakenKeyBelow(upper)
+	replicatedKey, err := findReplicatedCounter(source, t.definition)
 	countedKey, isCounting, countErr := transaction.provider.keys.GetLastCountedKey(t.definition.ID, t.definition.Columns[position].GeneratesBigintKeys(), t.definition.IsLocal)
-	return max(takenKey, countedKey) + 1, isCounting, cmp.Or(err, countErr)
+	return max(replicatedKey, countedKey+1), isCounting, cmp.Or(err, countErr)
 }
 
 // dumpedTable is a table in SHOW CREATE TABLE, which has the counter on every node.

@@ -78,3 +78,22 @@ func TestShownTableKeepsItsCounter(t *testing.T) {
 		require.Contains(t, node.root.execute("SHOW CREATE TABLE scratch")[0], " AUTO_INCREMENT=5 ")
 	}
 }
+
+func TestPeerShowsDeclaredCounter(t *testing.T) {
+	node := newTestNode(t)
+	peer := node.newPeer()
+	for _, step := range []struct{ statement, expectedCounter string }{
+		{"CREATE TABLE t (id INT AUTO_INCREMENT PRIMARY KEY) AUTO_INCREMENT = 500", "500"},
+		{"ALTER TABLE t AUTO_INCREMENT = 900", "900"},
+		{"ALTER TABLE t AUTO_INCREMENT = 600", "900"},
+		{"RENAME TABLE t TO u; ALTER TABLE u ADD n INT, AUTO_INCREMENT = 950; RENAME TABLE u TO t", "950"},
+		{"INSERT INTO t VALUES ()", "951"},
+		{"DROP TABLE t; CREATE TABLE t (id INT AUTO_INCREMENT PRIMARY KEY) AUTO_INCREMENT = 7", "7"},
+	} {
+		node.root.execute(step.statement)
+		peer.syncWith(node)
+		for _, session := range []testSession{node.root, peer.root} {
+			require.Contains(t, session.execute("SHOW CREATE TABLE t")[0], " AUTO_INCREMENT="+step.expectedCounter+" ", step.statement)
+		}
+	}
+}
