@@ -41,9 +41,9 @@ Each ends in a visible conflict or a refusal, and loses nothing. For each, anoth
 | Under `latest` or `max`, inserts of one key that differ only in such columns are one row, with the children of both. | The policy says so. A table of sessions or counters would otherwise conflict in every row. |
 | During a collision, a `max` column shows the greater insert's value. | The conflict is open, and `separate` gives each row its own. |
 | `restore` returns a deleted ancestor of a returning child, and that ancestor's children. | The child needs it. A dry run lists these rows. |
-| `restore` is refused for a child whose reference, once under `sum`, still has terms. | Reproduced, and not traced. The refusal changes nothing. |
+| `restore` is refused for a child whose reference, once under `sum`, still has terms. | Reproduced once, and not traced. The refusal changes nothing. Three later histories on running nodes did not show it. |
 | Under `max`, a conflict also lists the smaller values that the policy has settled, and an update and its revert remove those from it. | A greater concurrent write has replaced each. A tester's fuzzer showed four such histories. |
-| After `gc`, the revert of a deletion can leave a merged edit in a conflict instead of showing it. | The record that ordered the two is collected. The check of previews therefore compares only nodes with their whole history. |
+| After `gc`, the revert of a deletion can leave a merged edit in a conflict instead of showing it. | The record that ordered the two is collected. The check of previews therefore compares only nodes with their whole history. Six histories with `gc` on running nodes did not show it. |
 | `separate` is refused after `keep` or `choose` has settled the collision. | Revert that resolution first. Inserts of formats 1 to 3 do not record which insert a child belongs to. |
 | In one fuzzed history, a revert of a chosen key and its revert showed another value of the key's group, in the same conflict. | Not traced. |
 
@@ -53,4 +53,4 @@ Each ends in a visible conflict or a refusal, and loses nothing. For each, anoth
 
 At full scale, `meshbench features --cores 0` passed its exact checks of the three reverts of 100,000 rows under both formats: in `revert_update`, one conflict for each of the 5% of rows that were edited since, and no other.
 Both then listed 115,946 open conflicts in all. The reverts took 3.2, 3.2 and 4.2 s under format 5, and 2.1, 2.0 and 2.2 s under format 4. Those are single runs at different times on a machine
-with a load near 100, so they do not show a difference in speed. The run of format 5 later failed in `lazy_sync`, where `mesh_missing_values` lacked one of 100 photos; that was not traced.
+with a load near 100, so they do not show a difference in speed. The run of format 5 later failed in `lazy_sync`, where `mesh_missing_values` lacked one of 100 photos; that was [the benchmark's fault](features-benchmark-lacks-missing-photo.md).
