@@ -284,7 +284,8 @@ func (r Row) hasLateEditIn(table *schema.Table, position int) bool {
 		return version.Column.GetOwner() == table.Columns[position].ID || version.Column == commit.KeyColumn && slices.Contains(table.Primary.Positions, position)
 	}
 	return slices.ContainsFunc(r[strayColumn], isInColumn) || slices.ContainsFunc(slices.Concat(r[table.Columns[position].ID], r[commit.KeyColumn]), func(version Version) bool {
-		return isInColumn(version) && r.isLateSharedEdit(version)
+		isHiddenCopy := version.isReserveCopy() && version.ID != r[version.Column][0].ID
+		return isInColumn(version) && !isHiddenCopy && r.isLateSharedEdit(version)
 	})
 }
 

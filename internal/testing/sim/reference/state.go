@@ -258,7 +258,7 @@ func convertIfFitting(column *schema.Column, written value.Value) value.Value {
 // isLosing reports whether version is not represented by what its column shows.
 func (r Row) isLosing(table *schema.Table, column *schema.Column, version Version) bool {
 	shown := r.FindShown(table, column)
-	return shown == nil || competes(column, version, *shown) || escapesPolicy(column, version, *shown)
+	return shown == nil || competes(column, version, *shown) || (!version.isReserveCopy() || shown.isOutcome()) && escapesPolicy(column, version, *shown)
 }
 
 // isReplacedConversion reports whether a retype wrote converted, and edit names its value as replaced.

@@ -165,7 +165,7 @@ func (r Row) addTerms(column *schema.Column, base *Version) cellTotal {
 		if isNumber {
 			result.total = amount.Add(unseen).Encode()
 			result.bound = column.Type.FindExceededBound(result.total)
-		} else {
+		} else if len(terms) > 0 { // or else a separation has moved those that the base had seen
 			doubts = append(doubts, computeFingerprint("difference_without_number", filterTerms(terms, func(t term) bool { return t.kind != kindAcceptance })...))
 		}
 	}
