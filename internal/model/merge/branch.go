@@ -103,7 +103,9 @@ func (p *Planner) mergeRow(change *branchRow) {
 	p.visitCells(&change.written, &change.superseded, func(column *schema.Column) {
 		p.replaceCell(column, change.written.GetRegister(column.ID), isDeletedSince)
 	})
-	p.mergeTerms(change, new(Row))
+	if p.mergeTerms(change, new(Row)); change.written.findLiveVersion() != nil {
+		p.returnUnseenTerms()
+	}
 }
 
 // lacksRow reports whether an earlier merge has omitted the selected row, or delivered only its marker.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"meshdb/internal/model/causal"
 	"meshdb/internal/model/commit"
 	"meshdb/internal/model/schema"
 	"meshdb/internal/model/value"
@@ -247,6 +248,17 @@ func (p *Planner) mergeTerms(change *branchRow, last *Row) {
 			p.mergeRevert(column, t)
 		}
 		p.recordResults(column, func(*Version) bool { return true })
+	}
+}
+
+// returnUnseenTerms follows mergeTerms. If the merge undoes a deletion of the selected row, it adds the removed terms that the branch lacks.
+func (p *Planner) returnUnseenTerms() {
+	remaining := p.row.ListDeletions()
+	if !slices.ContainsFunc(p.stored.ListDeletions(), func(deletion causal.Dot) bool { return !slices.Contains(remaining, deletion) }) {
+		return
+	}
+	for _, column := range listTermColumns(p.table) {
+		p.copyTerms(column, slices.DeleteFunc(decodeTerms(p.listRemovedTerms(column)), p.readTerms(column).mayHaveFolded))
 	}
 }
 

@@ -43,8 +43,18 @@ func TestSumHistories(t *testing.T) {
 // TestSumRegressions replays histories of TestSumHistories that have failed.
 func TestSumRegressions(t *testing.T) {
 	t.Parallel()
-	for _, seed := range []uint64{485, 620, 684, 1061, 1124, 1356, 1436, 1457, 1461, 2323, 2676, 2728, 2872, 2977, 13000497, 32000025} {
+	for _, seed := range []uint64{485, 620, 684, 1061, 1124, 1356, 1436, 1457, 1461, 2323, 2676, 2728, 2872, 2977, 20381, 13000497, 32000025} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) { runSumHistory(t, seed) })
+	}
+}
+
+// TestOpenPolicyHistoriesStillFail replays the histories of journal/bugs/open-reverted-difference-keeps-delete-conflict.md, which are expected to fail.
+func TestOpenPolicyHistoriesStillFail(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{5327, 5647} {
+		recorder := &failureRecorder{TB: t}
+		recorder.runWithCleanups(func() { runWorkload(recorder, seed, workload.Policies) })
+		require.Contains(t, recorder.output.String(), "after revert", "seed %d does not fail checkExactRevert; if its bug is fixed, make it a regression seed", seed)
 	}
 }
 
