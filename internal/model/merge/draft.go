@@ -177,7 +177,7 @@ func (d *Draft) writeValues(column *schema.Column, versions []Version, priority 
 		// Each author's write stays in effect, so that the revert of one does not undo the others.
 		versions = append(versions[:1:1], slices.DeleteFunc(slices.Clone(versions[1:]), func(version Version) bool { return version.Priority == commit.Pending })...)
 	} else if isAgreed && column.Policy == schema.PolicyMax {
-		versions = []Version{*findGreatest(column, versions)}
+		versions = listSettledValues(column, versions)
 	} else if isAgreed {
 		versions = versions[:1]
 	}
@@ -203,7 +203,7 @@ func (d *Draft) writeValues(column *schema.Column, versions []Version, priority 
 		} else if d.stamp.Kind == commit.KindRevert && version.Priority == commit.Pending && hasReferenceMarks(register) {
 			version.Marks = commit.NewMarks(version.getMarks().ReplaceSubject(restoreSubject, version.getResolutionMarks()...)) // see listEqualReferences
 		}
-		if d.rewrite(version, priority); !isAgreed {
+		if d.rewrite(version, priority); !isAgreed || column.Policy == schema.PolicyMax {
 			priority = commit.Pending
 		}
 	}

@@ -187,8 +187,24 @@ func keepSettledOrder(column *schema.Column, versions []Version) []Version {
 	return versions
 }
 
+// isSettledWrite reports whether v, which the policy of column hides, is written again with the shown version. The copy of a conversion or of an
+// unmarked prior value would compete, and the time of a row's last update is no edit of its own.
+func (v *Version) isSettledWrite(column *schema.Column) bool {
+	return !column.OnUpdate.IsSet() && v.Kind != commit.KindSchema && (v.Kind != commit.KindRevert || v.hasClockMarks())
+}
+
+// listSettledValues returns the versions to write again for register, which has the policy max and no conflict: the greatest, and then those
+// that it hides, one of which shows if the greatest is reverted.
+func listSettledValues(column *schema.Column, register []Version) []Version {
+	greatest := *findGreatest(column, register)
+	hidden := slices.DeleteFunc(slices.Clone(register), func(version Version) bool {
+		return version.GetID() == greatest.GetID() || !version.isSettledWrite(column)
+	})
+	return keepSettledOrder(column, append([]Version{greatest}, hidden...))
+}
+
 // markReplacedValues applies to write, an update of column. Under max, it names the greater values that the update replaces, and those that
-// the replaced versions had named. It also names a value that a revert or resolution wrote, which can have discarded a greater one.
+// the replaced versions had named. It also names a value that a revert, merged or not, or a resolution wrote, which can have discarded a greater one.
 func (b *writeBuilder) markReplacedValues(column *schema.Column, write *commit.Write) {
 	if column.Policy != schema.PolicyMax {
 		return
@@ -200,7 +216,7 @@ func (b *writeBuilder) markReplacedValues(column *schema.Column, write *commit.W
 			continue
 		}
 		inherited, mergedClock = append(inherited, version.getMarks().SelectSubject(replacedSubject)...), max(mergedClock, version.getMergedClock())
-		isCopy := (version.Kind == commit.KindRevert || version.Kind == commit.KindResolution) && !column.OnUpdate.IsSet()
+		isCopy := (version.Kind == commit.KindRevert || version.Kind == commit.KindResolution || version.hasSubject(undoneSubject)) && !column.OnUpdate.IsSet()
 		if isCopy || compareValues(column, &version, &Version{Value: write.Value}) > 0 {
 			replaced = append(replaced, version.markOrigin(replacedSubject))
 		}

@@ -47,7 +47,8 @@ const (
 	keyGroupSubject = math.MaxUint32 - 28 // see markKeyGroup
 	// computedKeySubject names each column that a computed key version computed from its previous value.
 	computedKeySubject = math.MaxUint32 - 27
-	// contestedSubject marks an earlier value that competes with each other one, whatever the policy; see contestEditsUnderNewParent.
+	// contestedSubject marks an earlier value that competes with each other one, whatever the policy; see contestEditsUnderNewParent
+	// and writeAmongConcurrentValues.
 	contestedSubject  = math.MaxUint32 - 26
 	seenStateSubject  = math.MaxUint32 - 25 // see term.markSeen
 	reserveSubject    = math.MaxUint32 - 24 // see isReserveCopy

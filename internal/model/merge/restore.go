@@ -125,6 +125,9 @@ func (d *Draft) restoreEditedCell(tombstone *Tombstone, column *schema.Column, e
 	if len(edits) > 0 && len(last) > 0 && (tombstone.isOverwritten(&last[0], &edits[0]) || d.stored.replacesDeletedValue(&edits[0])) {
 		last = last[1:]
 	}
+	if len(edits) > 0 { // an edit can have replaced or undone the shown value without those that it hid
+		last = slices.Concat(last, tombstone.settled.GetRegister(column.ID))
+	}
 	switch {
 	case column.Policy == schema.PolicyLatest && len(edits) > 0 && len(last) > 0 && last[0].isLaterThan(&edits[0]):
 		d.supersedeCell(column)

@@ -139,6 +139,8 @@ func (p *Planner) revertEdits(target *rowEffect) {
 		prior := p.listPriorValues(target, column)
 		if !column.HasUpdateConflicts() && len(prior) > 0 {
 			prior = p.markUndoneWrites(column, prior, target)
+		} else if !column.HasUpdateConflicts() {
+			prior = p.reinstateUndoneWrites(column, target)
 		}
 		p.replaceCell(column, prior, isDeletedSince || len(prior) > 0 && prior[0].ReplacesDeleted && p.row.IsDeleted())
 	})

@@ -116,6 +116,31 @@ func (p *Planner) skipRevertedValues(column *schema.Column, prior []Version) []V
 	return prior
 }
 
+// reinstateUndoneWrites applies if target, a revert or its merge, superseded nothing in column because later edits had replaced the writes that
+// it undid. It returns those writes, and supersedes each value that skipRevertedValues has shown in place of one since.
+func (p *Planner) reinstateUndoneWrites(column *schema.Column, target *rowEffect) (undone []Version) {
+	if target.Kind != commit.KindRevert && target.Kind != commit.KindMerge || len(target.Written.GetPresence()) > 0 {
+		return nil
+	}
+	timeline := p.getTimeline()
+	for _, written := range target.Written.GetRegister(column.ID) {
+		marks := written.getMarks().SelectSubject(undoneSubject) // the first is that of target
+		for index := 0; index < len(timeline.records) && len(marks) > 0; index++ {
+			superseded, _ := timeline.readSuperseded(timeline.records[index].By.Dot)
+			for _, version := range selectGeneration(superseded.GetRegister(column.ID), p.generation) {
+				if version.markOrigin(undoneSubject) == marks[0] && version.Generation == p.generation && !hasOrigin(undone, version.GetOrigin()) {
+					version.Priority = commit.Pending // it had been replaced, so it hid no remaining version
+					undone = append(undone, version)
+				}
+			}
+		}
+	}
+	p.removeHighest(column, len(p.getCell(column)), func(version Version) bool {
+		return version.Priority == commit.Derived && slices.ContainsFunc(undone, func(write Version) bool { return version.namesOrigin(undoneSubject, &write) })
+	})
+	return undone
+}
+
 // undoesWrite reports whether the revert of the write that written repeats has put version back. Formats 1 to 4 did not mark that. A revert can
 // have written that write again by undoing the other, and so can a resolution, so the two then stay in a conflict.
 func (p *Planner) undoesWrite(version, written *Version) bool {
@@ -140,15 +165,22 @@ func (p *Planner) writeAmongConcurrentValues(column *schema.Column, values []Ver
 	}
 	shown := &values[0]
 	if !hasCompetingValues(column, values) {
-		shown = findGreatest(column, values) // writeValues omits the others
+		shown = findGreatest(column, values)
 	}
 	for _, other := range p.getCell(column) {
 		if p.stamp.Kind == commit.KindRevert && len(marks) <= maxReplacedMarkCount && other.isLaterThan(shown) && p.competesByValue(shown, &other) {
 			marks = marks.addMarks(other.markOrigin(greatestSubject))
 		}
 	}
+	// A branch's revert can repeat a value that the node has withdrawn, and no mark of a later edit names that.
+	isContested := p.stamp.Kind == commit.KindMerge && shown.hasClockMarks() && slices.ContainsFunc(p.getCell(column), func(other Version) bool {
+		return other.isOwnWrite() && compareValues(column, shown, &other) > 0 && !other.hasReplaced(shown) && p.mayFollowWithdrawal(&other, shown)
+	})
 	p.writeValues(column, values, priority)
 	for index, version := range p.getCell(column) {
+		if isContested && version.Dot == p.stamp.Dot && version.isCopyOf(shown) {
+			p.getCell(column)[index].Marks = commit.NewMarks(version.getMarks().addMarks(commit.Mark{Subject: contestedSubject}))
+		}
 		if len(marks) > 0 && version.Dot == p.stamp.Dot && version.Priority == priority && p.stamp.Kind == commit.KindRevert &&
 			(priority == commit.Derived || version.isCopyOf(shown)) {
 			p.getCell(column)[index].Marks = commit.NewMarks(version.getMarks().addMarks(marks...))
@@ -224,6 +256,8 @@ func (p *Planner) mayDescendFrom(version, prior *Version) bool {
 		return p.countSupersessions(prior) != 1 || !slices.ContainsFunc(p.before.GetRegister(version.Column), func(reverted Version) bool {
 			return p.isExpected(&reverted) && reverted.Clock > version.Clock
 		})
+	} else if p.mayFollowWithdrawal(version, prior) {
+		return true
 	}
 	timeline, isVisited := p.getTimeline(), map[causal.Dot]bool{}
 	for pending := []Version{*version}; len(pending) > 0; pending = pending[1:] {
@@ -242,6 +276,19 @@ func (p *Planner) mayDescendFrom(version, prior *Version) bool {
 		pending = append(pending, replaced...)
 	}
 	return false
+}
+
+// mayFollowWithdrawal reports whether the author of version can have seen the original of prior without replacing it or a descendant. Only
+// a SQL write always leaves a version in place of one that it supersedes.
+func (p *Planner) mayFollowWithdrawal(version, prior *Version) bool {
+	timeline := p.getTimeline()
+	return slices.ContainsFunc(timeline.records, func(record Supersession) bool {
+		if record.By.Kind == commit.KindWrite || record.By.Clock >= version.Clock {
+			return false
+		}
+		superseded, _ := timeline.readSuperseded(record.By.Dot)
+		return hasOrigin(superseded.GetRegister(prior.Column), prior.GetOrigin())
+	})
 }
 
 // isGreatestToRestore reports whether column merges by maximum, and no edit on this node has replaced prior, its versions

@@ -18,6 +18,8 @@ type Tombstone struct {
 	// Last holds, for each column and for the key, the version that the row showed before the deletions. If those removed
 	// different inserts, it holds the version of each.
 	Last Row
+	// settled holds the versions that the policy latest or max hid behind those of Last.
+	settled Row
 	// IsComplete is false if garbage collection may have removed a version of Last.
 	IsComplete bool
 	// HasIncompleteRecord is true if the record of a deletion is retained, but lacks a value.
@@ -110,6 +112,11 @@ func (t *Tombstone) setLastValues(table *schema.Table, removed *Row, hasSeveralI
 			}
 		} else if shown := candidates.FindShown(table, column); shown != nil {
 			t.Last.AddVersion(combineEqualReferences(candidates.GetRegister(column.ID), *shown))
+			for _, version := range register {
+				if !column.HasUpdateConflicts() && version.GetID() != shown.GetID() && version.isSettledWrite(column) && isNewer(version) && !version.competesWith(column, shown) {
+					t.settled.AddVersion(version)
+				}
+			}
 		}
 	}
 	if keys := candidates.GetRegister(commit.KeyColumn); len(keys) > 0 {

@@ -55,7 +55,7 @@ func (h *intentHistory) runWorkload(workload intentWorkload) PathCounts {
 // addUsers starts two or three nodes with the schema and initial rows of workload.
 func (h *intentHistory) addUsers(workload intentWorkload) {
 	h.workload, h.trace = workload, append(h.trace, workload.getSchema())
-	if generator, hasPolicies := workload.(*policyGenerator); hasPolicies {
+	if generator, hasPolicies := workload.(policyWorkload); hasPolicies {
 		h.oracle.Policies = generator.listPolicies()
 	}
 	first := h.addNode("n0", vfs.NewCrashableMem())

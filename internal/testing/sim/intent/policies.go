@@ -31,7 +31,7 @@ func (o *Oracle) isSettled(written Value, shown *Observation, knows Knowledge) b
 			index == ownIndex || !knows(other.author) || !shown.ShowsValue(other.Value) && !shown.HoldsValue(other.Value) && other.author.isUndone(knows) {
 			continue
 		}
-		isConcurrent := !own.author.hasSeen(other.author) || !own.author.step.Before.ShowsValue(other.Value) && shown.ShowsValue(other.Value) && other.isRevived(own)
+		isConcurrent := !own.author.hasSeen(other.author)
 		if policy == PolicyLatest && (index > ownIndex || own.author.IsOnBranch && !other.author.IsOnBranch && isConcurrent) ||
 			policy == PolicyMax && (other.Number > own.Number && isConcurrent || other.author.hasSeen(own.author)) {
 			return true
@@ -43,11 +43,6 @@ func (o *Oracle) isSettled(written Value, shown *Observation, knows Knowledge) b
 // isOnlyOutranked reports whether the request has left the write of written in effect, and its policy prefers another.
 func (s Step) isOnlyOutranked(written Value) bool {
 	return s.isSettled(written, s.After, s.Knows) && !s.isReplaced(written)
-}
-
-// isRevived reports whether f had been reverted when the author of later wrote, so that later has not replaced it.
-func (f *fact) isRevived(later *fact) bool {
-	return slices.ContainsFunc(f.author.revertedBy, later.author.hasSeen)
 }
 
 // replaceSettledFacts ends each value that a policy had hidden behind one which the request replaces. The request's author holds both.
