@@ -310,7 +310,9 @@ func (r *viewResolver) checkRepeatedAlias(alias, name string, innermost *nameSco
 	passesStoredTable := false
 	for scope := innermost; scope != nil; scope = scope.parent {
 		hasAlias := func(source *namedSource) bool { return strings.EqualFold(source.alias, alias) }
-		if slices.ContainsFunc(scope.sources, func(source *namedSource) bool { return hasAlias(source) && len(joinSource(source).findColumns(name)) > 0 }) {
+		if slices.ContainsFunc(scope.sources, func(source *namedSource) bool {
+			return hasAlias(source) && len(joinSource(source).findColumns(name)) > 0
+		}) {
 			if passesStoredTable {
 				r.capturableName = name
 			}
