@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 
+	"meshdb/internal/base/wire"
 	"meshdb/internal/model/causal"
 	"meshdb/internal/model/commit"
 	"meshdb/internal/model/merge"
@@ -53,9 +54,31 @@ type LocalRowScan struct {
 	Unreadable UnreadableWrites
 }
 
+// LocalRowLoss describes what the result of ScanLocalRows can lack.
+type LocalRowLoss struct {
+	// UncertainRowCount counts the rows, visited or not, that an unreadable write can have changed or deleted, or that have an unreadable large value.
+	UncertainRowCount int
+	// HasDestroyedRows is true if there is evidence of rows that only a damaged table file held.
+	HasDestroyedRows bool
+}
+
+// storedRowCounts has the row counts of a table's readable store.TableCounts: the last one with a sequence number, and the greatest without.
+type storedRowCounts struct{ sequenceNumber, numbered, unnumbered uint64 }
+
+func (c *storedRowCounts) addEntry(entry damage.Entry) {
+	reader := wire.NewReader(entry.Value)
+	if rowCount := reader.ReadUint64(); entry.SequenceNumber == 0 {
+		c.unnumbered = max(c.unnumbered, rowCount)
+	} else if entry.SequenceNumber > c.sequenceNumber {
+		c.sequenceNumber, c.numbered = entry.SequenceNumber, rowCount
+	}
+}
+
 // ScanLocalRows calls visit with the last readable state of each row of a node-local table, in no particular order.
-// It counts the rows, visited or not, that an unreadable write can have changed or deleted since.
-func ScanLocalRows(ctx context.Context, scan LocalRowScan, table *schema.Table, visit func(LocalRowState) error) (uncertainRowCount int, _ error) {
+func ScanLocalRows(ctx context.Context, scan LocalRowScan, table *schema.Table, visit func(LocalRowState) error) (loss LocalRowLoss, _ error) {
+	var counts storedRowCounts
+	var rowCount uint64
+	countKey := kv.EncodeNumbers(uint64(table.ID))
 	var record merge.Record
 	rollback := scan.Rollback
 	rows := map[string]*localRow{}
@@ -66,6 +89,9 @@ func ScanLocalRows(ctx context.Context, scan LocalRowScan, table *schema.Table, 
 		return rows[string(key)]
 	}
 	err := kv.ScanCorrected(ctx, scan.Directory, func(target kv.Space, key []byte, entry damage.Entry) {
+		if target == kv.CountSpace && !entry.IsUnconfirmed && bytes.Equal(key, countKey) {
+			counts.addEntry(entry)
+		}
 		if entry.IsUnconfirmed || target.ID != uint64(table.ID) {
 			return
 		} else if target.Kind == kv.KindRow && rollback != nil && rollback.MayHaveDiscarded(entry.FileName) {
@@ -90,8 +116,13 @@ func ScanLocalRows(ctx context.Context, scan LocalRowScan, table *schema.Table, 
 		}
 	})
 	for key, row := range rows {
-		if row.stored != nil && !row.isDeleted() && scan.Unreadable.mayReplaceLocalRow(kv.GetRowSpace(table.ID).GetKey([]byte(key)), row.position) {
-			uncertainRowCount++
+		isUncertain := false
+		if row.stored != nil && !row.isDeleted() {
+			rowCount++
+			isUncertain = scan.Unreadable.mayReplaceLocalRow(kv.GetRowSpace(table.ID).GetKey([]byte(key)), row.position)
+		}
+		if isUncertain {
+			loss.UncertainRowCount++
 		}
 		// A table can be the compaction of old rows, and only its marker orders an ingested deletion after them.
 		if err != nil || rollback != nil && !row.isInLaterLog && (!row.isInLaterTable || row.hasDeletion && row.deletionClock == 0) {
@@ -108,9 +139,12 @@ func ScanLocalRows(ctx context.Context, scan LocalRowScan, table *schema.Table, 
 		})
 		if isReadable {
 			err = visit(LocalRowState{[]byte(key), &record, row.clock})
+		} else if row.stored != nil && !isUncertain {
+			loss.UncertainRowCount++
 		}
 	}
-	return uncertainRowCount, err
+	loss.HasDestroyedRows = scan.Unreadable.hasRowsOf(table.ID, max(counts.numbered, counts.unnumbered) > rowCount, rows)
+	return loss, err
 }
 
 // ListLocalTables returns the IDs of the tables of which the files hold a node-local row, with the catalog of the readable schema records.

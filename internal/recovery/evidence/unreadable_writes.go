@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 
+	"meshdb/internal/model/commit"
 	"meshdb/internal/storage/damage"
 	"meshdb/internal/storage/kv"
 )
@@ -74,6 +75,17 @@ func (u UnreadableWrites) MayIncludeRows() bool {
 	return u.isRolledBack || slices.ContainsFunc([]byte{kv.KindRow, kv.KindArchive, kv.KindLargeValue, kv.SchemaSpace.Kind}, func(kind byte) bool {
 		return u.keys.Overlaps([]byte{kind}, []byte{kind + 1})
 	})
+}
+
+// hasRowsOf reports whether an unreadable part of a file can have rows of table, and there is evidence of some: hasHigherRowCount, or
+// a bound of that file that is the key of none of readableRows.
+func (u UnreadableWrites) hasRowsOf(table commit.TableID, hasHigherRowCount bool, readableRows map[string]*localRow) bool {
+	lower, upper := kv.GetRowSpace(table).GetBounds()
+	return u.keys.Overlaps(lower, upper) && (hasHigherRowCount || slices.ContainsFunc(u.keys.ListTableBounds(), func(bound []byte) bool {
+		key, isRow := bytes.CutPrefix(bound, lower)
+		row := readableRows[string(key)]
+		return isRow && (row == nil || row.stored == nil && !row.isDeleted())
+	}))
 }
 
 // mayReplaceLocalRow reports whether an unreadable write can have followed the one at position to the row at the Pebble key.

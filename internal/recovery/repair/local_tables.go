@@ -81,9 +81,11 @@ func (r *storeRepair) restoreLocalTable(table *schema.Table, files damage.Direct
 	}
 	scan := evidence.LocalRowScan{Directory: files, Rollback: rollback, Unreadable: r.unreadable}
 	return restoreRows(r.ctx, table.ID, func(visit store.LocalRowVisitor) error {
-		uncertainRowCount, err := evidence.ScanLocalRows(r.ctx, scan, table, func(row evidence.LocalRowState) error { return visit(row.Key, row.Record, row.Clock) })
-		if uncertainRowCount > 0 && table.Drop == nil {
-			r.report.addPartialResult("%s of the node-local table %s.%s can be outdated or deleted", terminal.FormatCount(uncertainRowCount, "row"), table.DatabaseName, table.Name)
+		loss, err := evidence.ScanLocalRows(r.ctx, scan, table, func(row evidence.LocalRowState) error { return visit(row.Key, row.Record, row.Clock) })
+		if loss.UncertainRowCount > 0 && table.Drop == nil {
+			r.report.addPartialResult("%s of the node-local table %s.%s can be outdated or deleted", terminal.FormatCount(loss.UncertainRowCount, "row"), table.DatabaseName, table.Name)
+		} else if table.Drop == nil && loss.HasDestroyedRows {
+			r.report.addPartialResult("the node-local table %s.%s can lack rows that a damaged file held", table.DatabaseName, table.Name)
 		}
 		return err
 	})

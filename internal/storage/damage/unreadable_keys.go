@@ -61,6 +61,15 @@ func (u UnreadableKeys) Overlaps(first, last []byte) bool {
 	return slices.ContainsFunc(u, func(interval KeyInterval) bool { return interval.overlaps(first, last) })
 }
 
+// ListTableBounds returns the first and last keys that the manifests have for the damaged tables.
+func (u UnreadableKeys) ListTableBounds() (keys [][]byte) {
+	for _, interval := range u {
+		damaged := interval.tables[interval.fileNumber]
+		keys = append(keys, damaged.firstKey, damaged.lastKey)
+	}
+	return keys
+}
+
 // MayReplace reports whether key can have an unreadable entry that is newer than position.
 func (u UnreadableKeys) MayReplace(key []byte, position EntryPosition) bool {
 	return slices.ContainsFunc(u, func(interval KeyInterval) bool {
