@@ -20,6 +20,8 @@ func (r *resolution) deleteRow(open *openConflict, row *draftRow) error {
 	}
 	if !row.stored.IsShown() {
 		return r.confirmDeletion(open, row)
+	} else if open.Kind == merge.ConflictDelete && row.stored.HasOnlyDeletionsOfSeparatedRows() {
+		return row.refuse("is not the row that the withheld deletion meant; delete the row in separated_to with SQL, and resolve with keep")
 	}
 	if row.selectDraft().Discard(r.listUndecidedColumns(open, row)...); values == nil {
 		return nil // the resolution of another conflict has deleted the row

@@ -157,6 +157,14 @@ func (r *Row) isPendingDeletionOfSeparatedRow(version *Version) bool {
 	return version.Priority == commit.Pending && r.listTagsDeletedBy(version).Intersects(r.GetSeparatedTags())
 }
 
+// HasOnlyDeletionsOfSeparatedRows reports whether the row has deletions, all of which are pending and meant only inserts that have left it.
+func (r *Row) HasOnlyDeletionsOfSeparatedRows() bool {
+	return len(r.ListUndeletedTags()) > 0 && !slices.ContainsFunc(selectGeneration(r.GetPresence(), r.GetGeneration()), func(version Version) bool {
+		return version.IsDeletion() && (!r.isPendingDeletionOfSeparatedRow(&version) ||
+			slices.ContainsFunc(version.ListStoredTags(), func(tag Tag) bool { return !slices.Contains(r.GetSeparatedTags(), tag) }))
+	})
+}
+
 // ListLateSharedTags returns the separated inserts for which version is a late shared edit.
 func (r *Row) ListLateSharedTags(version *Version) Tags {
 	return slices.DeleteFunc(r.GetSeparatedTags(), func(tag Tag) bool {
