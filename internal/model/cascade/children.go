@@ -46,7 +46,7 @@ type childIndex struct {
 	// keyReuses holds the last pruned commit of each epoch that folded deletions, and whose record is collected. They are listed
 	// by the reference if that is part of the key, and so the same for all of its rows, or else under the empty one.
 	keyReuses map[string]map[causal.Epoch]merge.Stamp
-	// parentsByDigest is nil unless the foreign key is in a cycle. It holds the identity of the parent of the retained children, or zero if
+	// parentsByDigest is nil unless the foreign key closes a cycle. It holds the identity of the parent of the retained children, or zero if
 	// several parents have that digest.
 	parentsByDigest map[collectedRemoval]uint32
 }
@@ -119,28 +119,12 @@ func (c *childIndex) addCollectedChild(key *schema.ForeignKey, cause causal.Dot,
 	}
 }
 
-// isInCycle reports whether a deletion from key.Child can have reached key.Parent.
-func (r *Restoration) isInCycle(key *schema.ForeignKey) bool {
-	tables := []*schema.Table{r.getChildTable(key)}
-	for index := 0; index < len(tables); index++ {
-		if tables[index].ID == key.Parent.ID {
-			return true
-		}
-		for _, next := range r.listReferences(tables[index]) {
-			if child := r.getChildTable(next); !slices.Contains(tables, child) {
-				tables = append(tables, child)
-			}
-		}
-	}
-	return false
-}
-
 func (r *Restoration) indexChildren(key *schema.ForeignKey) (*childIndex, error) {
 	if found := r.children[key]; found != nil {
 		return found, nil
 	}
 	found := &childIndex{map[removal][]removedChild{}, map[causal.Dot][]string{}, map[causal.Dot]bool{}, map[collectedRemoval]bool{}, map[string]map[causal.Epoch]merge.Stamp{}, nil}
-	if r.children[key] = found; r.isInCycle(key) {
+	if r.children[key] = found; r.source.GetCatalog().ClosesCycle(key, r.listReferences) {
 		found.parentsByDigest = map[collectedRemoval]uint32{}
 	}
 	err := r.scanDeletedRows(key.Child,

@@ -17,6 +17,14 @@ const createUnits = "CREATE TABLE units (id INT PRIMARY KEY, phone INT, parent I
 func TestRestoreAfterInterruptedCollectionOmitsNoChild(t *testing.T) {
 	for name, schemaScript := range map[string]string{
 		"self-reference": createUnits + "; INSERT INTO units VALUES (9, 0, NULL), (1, 0, 9), (2, 0, 1); CREATE VIEW members AS SELECT id FROM units WHERE id < 9",
+		"older key from the parent": `CREATE TABLE members (id INT PRIMARY KEY, unit INT);
+			CREATE TABLE units (id INT PRIMARY KEY, phone INT, head INT, FOREIGN KEY (head) REFERENCES members (id) ON DELETE SET NULL);
+			ALTER TABLE members ADD FOREIGN KEY (unit) REFERENCES units (id) ON DELETE CASCADE;
+			INSERT INTO units VALUES (9, 0, NULL); INSERT INTO members VALUES (1, 9), (2, 9)`,
+		"newer key from the parent": `CREATE TABLE units (id INT PRIMARY KEY, phone INT, head INT);
+			CREATE TABLE members (id INT PRIMARY KEY, unit INT, FOREIGN KEY (unit) REFERENCES units (id) ON DELETE CASCADE);
+			ALTER TABLE units ADD FOREIGN KEY (head) REFERENCES members (id) ON DELETE SET NULL;
+			INSERT INTO units VALUES (9, 0, NULL); INSERT INTO members VALUES (1, 9), (2, 9)`,
 		"two tables": `CREATE TABLE units (id INT PRIMARY KEY, phone INT, head INT);
 			CREATE TABLE members (id INT PRIMARY KEY, unit INT, FOREIGN KEY (unit) REFERENCES units (id) ON DELETE CASCADE);
 			ALTER TABLE units ADD FOREIGN KEY (head) REFERENCES members (id) ON DELETE CASCADE;

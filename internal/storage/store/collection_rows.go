@@ -205,18 +205,25 @@ func (c *rowCollector) scanExpiredRows(base derive.State, tableID commit.TableID
 	return nil, nil
 }
 
-// listParentsFirst returns every table of catalog, each after the tables that it refers or referred to, except in a cycle. A conflict that
-// arrives during a collection, or after an interrupted one, then finds no tombstone whose children are collected.
+// listParentsFirst returns every table of catalog, each after the tables that it refers or referred to, except by a key that closes a cycle.
+// A conflict that arrives during a collection, or after an interrupted one, then finds no tombstone whose children are collected.
 func listParentsFirst(catalog *schema.Catalog) (tables []*schema.Table) {
 	isVisited := map[commit.TableID]bool{}
+	references := map[*schema.Table][]*schema.ForeignKey{}
+	for _, table := range catalog.Tables {
+		references[table] = slices.Concat(table.ReferencedBy, catalog.ListFormerReferences(table))
+	}
+	listReferences := func(table *schema.Table) []*schema.ForeignKey { return references[table] }
 	var addTable func(table *schema.Table)
 	addTable = func(table *schema.Table) {
 		if isVisited[table.ID] {
 			return
 		}
 		isVisited[table.ID] = true
-		for _, key := range slices.Concat(table.ReferencedBy, catalog.ListFormerReferences(table)) {
-			addTable(catalog.Tables[key.Child.ID])
+		for _, key := range references[table] {
+			if !catalog.ClosesCycle(key, listReferences) {
+				addTable(catalog.Tables[key.Child.ID])
+			}
 		}
 		tables = append(tables, table)
 	}
