@@ -1,7 +1,6 @@
 package schema
 
 import (
-	"regexp"
 	"slices"
 	"strings"
 
@@ -68,13 +67,25 @@ func (c *Catalog) needsObject(branch *Catalog, change, object *Change) bool {
 	case object.Column == 0 && object.Table != 0 && change.TriggerTable == object.Table:
 		return true
 	}
-	names := c.listMissingNames(branch, object)
-	return len(names) > 0 && !slices.ContainsFunc(names, func(name string) bool { return !containsName(change.NewObject.Statement, name) })
+	missing := c.findMissingReference(branch, object)
+	return missing.name != "" && slices.Contains(change.NewObject.listTextReferences(branch.getDatabaseName(change.Database)), textReference{
+		missing.kind, strings.ToLower(missing.database), strings.ToLower(missing.name), strings.ToLower(missing.column),
+	})
 }
 
-// listMissingNames returns the names by which the text of a stored object refers to object on branch: for a column, also that of its table.
-// It returns nil if they mean another object in c.
-func (c *Catalog) listMissingNames(branch *Catalog, object *Change) []string {
+// getDatabaseName returns an empty name if c has no live database with id.
+func (c *Catalog) getDatabaseName(id ID) string {
+	for _, database := range c.Databases {
+		if database.ID == id {
+			return database.Name
+		}
+	}
+	return ""
+}
+
+// findMissingReference returns the names, in their declared case, by which the text of a stored object refers to object on branch.
+// It returns none if they mean another object in c.
+func (c *Catalog) findMissingReference(branch *Catalog, object *Change) textReference {
 	isTaken := func(databaseID ID, kind ObjectKind, name string) bool {
 		return slices.ContainsFunc(c.Databases, func(database *Database) bool {
 			return database.ID == databaseID && (database.GetObject(kind, name) != nil || kind == ObjectView && database.GetTable(name) != nil)
@@ -83,25 +94,18 @@ func (c *Catalog) listMissingNames(branch *Catalog, object *Change) []string {
 	table := branch.Tables[object.Table]
 	switch {
 	case object.NewObject != nil && !isTaken(object.Database, object.NewObject.Kind, object.NewObject.Name):
-		return []string{object.NewObject.Name}
+		return textReference{kind: object.NewObject.Kind, database: branch.getDatabaseName(object.Database), name: object.NewObject.Name}
 	case table == nil || table.Drop != nil:
-		return nil
+		return textReference{}
 	case object.Column == 0 && !isTaken(table.DatabaseID, ObjectView, table.Name):
-		return []string{table.Name}
+		return textReference{kind: ObjectView, database: table.DatabaseName, name: table.Name}
 	}
 	for _, column := range table.Columns {
 		if target := c.Tables[table.ID]; column.ID == object.Column && target != nil && target.GetColumn(column.Name) == nil {
-			return []string{table.Name, column.Name}
+			return textReference{ObjectView, table.DatabaseName, table.Name, column.Name}
 		}
 	}
-	return nil
-}
-
-// containsName reports whether text has name as a whole word, also in a string, which a procedure can prepare.
-func containsName(text, name string) bool {
-	const boundary = `[^\pL\pN_$]`
-	quotes := strings.NewReplacer("`", " ", `"`, " ")
-	return regexp.MustCompile("(?i)" + boundary + strings.ReplaceAll(regexp.QuoteMeta(quotes.Replace(name)), " ", " +") + boundary).MatchString(quotes.Replace(text) + " ")
+	return textReference{}
 }
 
 // LacksCreatedObject reports whether change creates a database, table or column that c has never had.
