@@ -1,4 +1,4 @@
-# `restore` after a merge showed values that the branch had corrected (partly open)
+# `restore` after a merge showed values that the branch had corrected
 
 A tester, a model, found it on running nodes. A branch corrected a dose and later deleted the prescription. After the merge, `restore` showed the dose from
 before the correction, with no conflict.
@@ -8,9 +8,9 @@ before the correction, with no conflict.
 **Fix.** The merged deletion has the branch's edits as *last values*: writes that go to the deletion's history record and never into the row. A tombstone
 prefers them, and a revert or diff ignores them. A marker's checksum covers them, so older values on a late node do not pass for them.
 
-**Still open.** A restore relates deleted rows by their references, so these edits are omitted: of a value that a foreign key refers to, of a reference to
+**Open at first.** A restore relates deleted rows by their references, so these edits are omitted: of a value that a foreign key refers to, of a reference to
 a `UNIQUE` value, and of a reference to a key whose row the merge omits. So are the edits of a row that the branch replaced, or that the node has deleted or given another key.
-The revert of the merge's revert deletes the node's values, which `restore` then shows. `restore_after_merge_shows_older_referenced_value.py` is expected to fail.
+The revert of the merge's revert deletes the node's values, which `restore` then shows.
 
 **A failed attempt** gave a referenced `UNIQUE` value to the tombstones of a parent and all of its children, if each child had followed the edit, or else to none. The script's steps passed in the simulator, but
 `restore` then omitted children that it had returned before: one whose primary key holds the reference, one that the branch had replaced, and one that
@@ -25,5 +25,4 @@ A reviewer, a model, who did not write the change, confirmed that the reference 
 On running nodes, last values that a retype had made unfit were restored into `schema` conflicts, and `verify` passed.
 
 **State under format 5.** A model ran the shapes again. `restore` now shows the correction of a referenced value, and that of a row which the branch replaced or the node gave another key.
-It still shows the earlier value, with the correction in no conflict, if the node deleted the row too (`restore_shows_value_that_branch_corrected.py`), and after the revert of the
-merge's revert (`restore_after_repeated_merge_shows_corrected_value.py`). There was no time for a fix.
+The [two remaining shapes](restore-after-second-deletion-shows-corrected-dose.md) are fixed too.

@@ -120,6 +120,7 @@ func (c *BranchChange) listSuperseded() *Record {
 
 // readLastValues returns the unmerged versions that the branch's deletion removed from the row with the node's generation.
 func (c *BranchChange) readLastValues(generation uint32) Row {
+	nodeGeneration := generation
 	if generation == c.renumbered.onNode {
 		generation = c.renumbered.onBranch
 	}
@@ -135,9 +136,11 @@ func (c *BranchChange) readLastValues(generation uint32) Row {
 			}
 		}
 	}
-	return Row{Versions: c.renumberVersions(slices.DeleteFunc(removed.Versions, func(version Version) bool {
+	lastValues := c.renumberVersions(slices.DeleteFunc(removed.Versions, func(version Version) bool {
 		return !c.isUnmerged(&version) || !c.isDelivered(&version) || !isContent(version)
-	}))}
+	}))
+	c.markRemovedValues(lastValues, nodeGeneration)
+	return Row{Versions: lastValues}
 }
 
 // isDiscarded reports whether the branch dropped the table after the change, and DeliveredDrops lacks it. If the drop came with a refresh instead,

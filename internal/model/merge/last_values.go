@@ -61,3 +61,49 @@ func (r *Row) WithLastValues(lastValues []Version) *Row {
 	}
 	return row
 }
+
+// markRemovedValues names, on each of lastValues, the versions that it replaced on the branch and that a deletion has removed from the target.
+// The merge cannot supersede those.
+func (c *BranchChange) markRemovedValues(lastValues []Version, generation uint32) {
+	if len(c.target.ListDeletionsOf(generation)) == 0 {
+		return
+	}
+	superseded := filterGeneration(c.listSuperseded().Versions, generation)
+	for index := range lastValues {
+		last := &lastValues[index]
+		if !isColumn(last.Column) || last.Column.IsTermRegister() {
+			continue
+		}
+		for _, replaced := range superseded.GetRegister(last.Column) {
+			if replaced.GetOrigin() != last.GetOrigin() && c.target.findVersion(replaced.GetReference()) < 0 {
+				last.Marks = last.getMarks().withLatestMarks(replacedSubject, ReferenceMarks{replaced.markOrigin(replacedSubject)})
+			}
+		}
+	}
+}
+
+// addReplacedValues counts as overwritten the versions in removed that last, a last value, names; see markRemovedValues.
+func (t *Tombstone) addReplacedValues(removed *Row, last *Version) {
+	for _, version := range removed.GetRegister(last.Column) {
+		if last.namesOrigin(replacedSubject, &version) {
+			t.overwritten[version.GetReference()] = true
+		}
+	}
+}
+
+// repeatLastValues follows a revert that puts deletions in effect again. The revert that had undone those returned the row without their last values.
+func (p *Planner) repeatLastValues(deletions []Version) {
+	for _, deletion := range deletions {
+		if deletion.isDrafted() {
+			continue
+		}
+		for _, last := range p.getTimeline().readLastValues(deletion.Dot) {
+			isRepeated := slices.ContainsFunc(p.lastValues, func(write commit.Write) bool {
+				return write.Column == last.Column && write.Generation == last.Generation
+			})
+			if last.Generation == p.generation && !last.Column.IsTermRegister() && !isRepeated {
+				p.AddLastValue(last)
+			}
+		}
+	}
+}

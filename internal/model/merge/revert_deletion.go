@@ -88,6 +88,9 @@ func (p *Planner) deleteRow(target *rowEffect, undone []Version) {
 	p.writeDeletions(undone)
 	p.removeContent()
 	p.recordDeletedCopy(target)
+	if target.Kind == commit.KindRevert {
+		p.repeatLastValues(undone)
+	}
 	p.supersede(func(version *Version) bool {
 		return !isColumn(version.Column) && version.isDrafted() && version.IsDeletion() && version.Priority == commit.Pending && version.Origin.IsZero()
 	})

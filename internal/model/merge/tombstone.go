@@ -280,6 +280,7 @@ func (t *Timeline) applyLastValues(tombstone *Tombstone, removed *Row) {
 					tombstone.overwritten[version.GetReference()] = true
 				}
 			}
+			tombstone.addReplacedValues(removed, &last)
 			removed.AddVersion(last)
 		}
 	}

@@ -14,5 +14,5 @@ for _ in range(0 if IS_CONTROL else 2):
 laptop.run_query("UPDATE prescriptions SET note = 1")
 sync_nodes(server, laptop)
 server.run_query(f"CALL mesh_resolve('{get_conflict_id(server)}', 'restore')")
-values = server.run_query("SELECT dose FROM prescriptions") + server.run_query("SELECT detail FROM mesh_conflicts")
-report_result("corrected" in str(values), "the corrected dose in the table or in a conflict", values)
+values = server.run_query("SELECT dose FROM prescriptions")
+report_result(values == [["corrected"]], [["corrected"]], values)
