@@ -12,4 +12,13 @@ with a further role, because the deletions of the first migration name its own t
 **Tests.** `TestApplicationsCopyIsThatOfItsOriginal`, `TestSecondCopyHidesADeletedRow`.
 
 **Open.** A copy under other keys, or with mostly other values, has no mark, so that of a deleted row is shown (`converted_copy_shows_deleted_row.py`). A `schema` conflict on the dropped table
-lists the deletion. No fix was tried.
+lists the deletion. For a copy that a client converts, the stale node gets identical inputs in two cases, while another node deletes patient 1:
+
+| Case | Input | Required |
+|---|---|---|
+| A migration gives patients 1 and 2 new keys and pseudonyms | `SELECT * FROM patients`; `INSERT INTO people VALUES (101, 'x7'), (102, 'c2')`; `DROP TABLE patients` | The copy of patient 1 is hidden or in a conflict |
+| A client exports the patients, enters two other people, and drops the table | The same | Both rows are shown, without a conflict |
+
+Even in the first case, the input does not say whether 101 or 102 is that copy.
+
+That proof does not cover the script's `INSERT ... SELECT id + 100`, where the node computes each copy. A mark would have to hold the original's key, and a deletion would need an index to find it. There was no time to try that.

@@ -11,4 +11,14 @@ The manual stated it as a limit, and a reviewer, a model, listed it as a lost up
 **Test.** `TestNumberThatAnotherConnectionReadIsComputed`.
 
 **Open.** A restart between the read and the write loses that memory, and a read on another node never enters it. The decrements then count once, without a conflict
-(`decrement_read_before_restart_counts_once.py`). The writing node sees what it sees of a repeated backfill. Storing the memory would cover a restart, and was not tried.
+(`decrement_read_before_restart_counts_once.py`).
+For a read on another node, the writing nodes get identical inputs in two cases. A and B each show 10, and neither has answered a query of that cell:
+
+| Case | Input of A, and of B | Required |
+|---|---|---|
+| Two clients read 10 on C, and each takes one | `UPDATE stock SET n = 9 WHERE id = 1` | A conflict |
+| One script sets the number on both nodes | `UPDATE stock SET n = 9 WHERE id = 1` | None, as the test requires of the column `unread` |
+
+Only C can tell them apart, and it need never sync again. So no rule on A and B is right in both; one could only give up that equal writes merge.
+
+That proof does not cover a restart, because the node did get the read. Storing the read columns would cover it. There was no time to try that.
