@@ -1,7 +1,6 @@
 package backend
 
 import (
-	"cmp"
 	"io"
 	"slices"
 
@@ -44,7 +43,6 @@ func OpenScan(ctx *sql.Context, node sql.Node, outerRow sql.Row) (sql.RowIter, e
 	rows, err := openNodeScan(ctx, node, outerRow)
 	if scan, isScan := rows.(*Scan); isScan && scan.node == nil {
 		scan.node = node
-		err = cmp.Or(scan.recordScopeRead(), scan.recordCountedScan(ctx))
 	}
 	return rows, err
 }

@@ -50,7 +50,7 @@ func (t *table) openScan(ctx *sql.Context, lookup sql.IndexLookup) (_ sql.RowIte
 			err = scan.avoidWideRanges()
 		}
 	}
-	if err != nil {
+	if err := cmp.Or(err, scan.traceLookup(ctx, lookup)); err != nil {
 		return nil, err
 	}
 	scan.startSkipScan(lookup.IsEmpty())

@@ -120,7 +120,7 @@ func (t *Transaction) PublishPartialCount() {
 // recordCountedScan follows the opening of a scan. A row count omits outside rows unless the scan is for owners or unique keys that the node has.
 func (s *Scan) recordCountedScan(ctx *sql.Context) error {
 	t, reads := s.transaction, &s.transaction.Statement.scopeReads
-	if !t.provider.isScoped || !t.Statement.IsQuery && reads.filledTable == nil && !reads.mayChangePrivateTable || s.source == nil || reads.partiallyCounted != nil {
+	if !t.Statement.IsQuery && reads.filledTable == nil && !reads.mayChangePrivateTable || reads.partiallyCounted != nil {
 		return nil
 	}
 	counted, err := s.findPartiallyCountedTable(ctx)

@@ -285,11 +285,30 @@ func (r *statementScopeReads) addTest(id commit.TableID, test absenceTest) {
 	r.tests[id] = absenceTest{r.tests[id].totalsOwners || test.totalsOwners, r.tests[id].ignoresOwner || test.ignoresOwner}
 }
 
+// traceLookup records the key ranges that a new scan searches. For a unionIndex, s.remaining has only the keys that its parts have found.
+func (s *Scan) traceLookup(ctx *sql.Context, lookup sql.IndexLookup) error {
+	if !s.transaction.provider.isScoped {
+		return nil
+	}
+	union, isUnion := lookup.Index.(*unionIndex)
+	if !isUnion {
+		return cmp.Or(s.recordScopeRead(), s.recordCountedScan(ctx))
+	}
+	for _, part := range union.parts {
+		partScan, index := *s, part.Index.(*Index)
+		partScan.index, partScan.remaining = index.definition, index.getKeyRanges(ctx, part)
+		if err := partScan.traceLookup(ctx, part); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // recordScopeRead follows the opening of a scan.
 func (s *Scan) recordScopeRead() error {
 	table := s.table.definition
 	test, isTested := s.transaction.Statement.scopeReads.tests[table.ID]
-	if !isTested || s.source == nil {
+	if !isTested {
 		return nil
 	} else if original, err := s.findIncompleteCopy(); original != nil {
 		s.transaction.addIncompleteCopyScan(original, test)

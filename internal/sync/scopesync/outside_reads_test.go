@@ -168,6 +168,11 @@ func TestWriteThatDependsOnOutsideRowsIsRefused(t *testing.T) {
 		{"", "CREATE TEMPORARY TABLE copied SELECT id * 10 AS id, 0 AS n FROM drugs;\nUPDATE copied JOIN visits ON visits.id >= copied.id SET n = 1;\nSET @n = ROW_COUNT();\nUPDATE drugs SET total = @n"},
 		{"", "CREATE TEMPORARY TABLE copied SELECT id FROM drugs;\nDELETE copied FROM copied JOIN visits ON drug = copied.id;\nSET @n = ROW_COUNT();\nUPDATE drugs SET total = @n"},
 		{"", createWorkList + "SELECT COUNT(*) INTO @n FROM work WHERE patient = 2;\nUPDATE drugs SET total = @n + 1"},
+		{"", "UPDATE drugs SET total = (SELECT COUNT(*) FROM visits WHERE id = 10 OR drug = 2)"},
+		{"", "UPDATE drugs SET total = (SELECT COUNT(*) FROM visits WHERE id = 21 OR patient = 1)"},
+		{"", "UPDATE drugs SET total = (SELECT COUNT(*) FROM visits WHERE (patient, drug) IN ((1, 1), (2, 2)))"},
+		{"", copyVisits + " WHERE id = 10 OR drug = 2" + countCopy},
+		{defineCursorLoop("SELECT id FROM visits WHERE id = 10 OR drug = 2", addOne, storeCount), callLoop},
 		{"", copyVisits + countCopy},
 		{"", copyVisits + " WHERE drug = 2" + countCopy},
 		{"", "CREATE TEMPORARY TABLE copied SELECT id FROM visits" + countCopy},
@@ -302,6 +307,7 @@ UNION ALL SELECT CONCAT_WS(' ', id, patient, note) FROM visits UNION ALL SELECT 
 		{"CREATE TABLE jobs (job INT PRIMARY KEY, patient INT) COMMENT 'mesh:local';\n" + afterVisit + "BEGIN DECLARE n INT; SELECT job INTO n FROM jobs WHERE job = NEW.id; " +
 			"SELECT job INTO n FROM jobs WHERE patient = NEW.patient AND job < 0; IF NOT EXISTS (SELECT 1 FROM jobs WHERE job = NEW.id) AND EXISTS (SELECT 1 FROM jobs WHERE patient = NEW.patient) " +
 			"THEN UPDATE drugs SET total = total - 1; END IF; END", "INSERT INTO jobs SELECT id, patient FROM visits;\n" + insertVisit + ", (12, 1, 1, ''), (13, 1, 1, '')"},
+		{"", "UPDATE drugs SET total = (SELECT COUNT(*) FROM visits WHERE id = 10 OR patient = 1)"},
 		{"", copyVisits + " WHERE patient = 1" + countCopy},
 		{"", copyVisits + ";\nTRUNCATE copied;\nINSERT INTO copied SELECT id FROM drugs" + countCopy},
 		{"", createWorkList + "CREATE TEMPORARY TABLE copied SELECT id FROM drugs" + countCopy},
