@@ -76,6 +76,26 @@ func listRevertDoubts(register []Version, terms termList, base *Version) (doubts
 		if t.kind == termRevert && t.revision > 1 {
 			doubts = append(doubts, listContradictions(register, t)...)
 		}
+		if t.kind == termRevert && t.revision%2 == 1 && t.version.hasSubject(seenStateSubject) {
+			doubts = append(doubts, terms.listUndoneInnerReverts(t)...)
+		}
+	}
+	return doubts
+}
+
+// withoutRevision returns a copy of t, a revert, whose mark is equal for all of its states.
+func (t *term) withoutRevision() *term {
+	copied := *t
+	copied.revision = 0
+	return &copied
+}
+
+// listUndoneInnerReverts returns a doubt for each inner revert of outer that is undone. outer cancels those updates, which its target had not added.
+func (l termList) listUndoneInnerReverts(outer *term) (doubts []doubt) {
+	for _, t := range l.selectChain(outer) {
+		if t.revision%2 == 0 && t.start >= outer.start && t.end <= outer.end && outer.version.hasSeenState(t.withoutRevision()) {
+			doubts = append(doubts, doubt{CauseContradictedTerms, termList{t, outer}})
+		}
 	}
 	return doubts
 }

@@ -41,14 +41,16 @@ func (p *Planner) revertTerms(target *rowEffect) error {
 	for _, column := range listTermColumns(p.table) {
 		written, superseded := decodeTerms(target.Written.GetTerms(column)), target.Superseded.GetTerms(column)
 		changed, returnsTerms := slices.Clone(written), target.isReturned && (p.row.IsShown() || target.Superseded.findLiveVersion() != nil)
-		// A restore returns the last values of a deletion that stays, as one does that target only repeated.
-		keepsDeletion := slices.Contains(p.row.ListDeletions(), target.Dot)
-		if target.Kind == commit.KindRevert && target.Written.IsDeleted() && (returnsTerms || p.row.IsShown() || keepsDeletion) {
+		// Another commit can return the last values of target with the row, so the revert inverts them even if the row stays deleted.
+		staysDeleted := !returnsTerms && !p.row.IsShown() && !slices.Contains(p.row.ListDeletions(), target.Dot)
+		if target.Kind == commit.KindRevert && target.Written.IsDeleted() {
 			last := filterGeneration(p.getTimeline().readLastValues(target.Dot), p.generation)
 			changed = decodeTerms(slices.Concat(target.Written.GetTerms(column), last.GetTerms(column)))
 		}
 		merged := p.readMergedLastTerms(column, target)
+		changed = changed.selectTerms(func(t *term) bool { return merged.findState(t) == nil })
 		changed = slices.DeleteFunc(append(changed, merged...), func(t *term) bool { return t.updateCount == 0 || !target.wroteFirst(t.version) })
+		slices.SortFunc(changed, compareTermIdentities)
 		if slices.ContainsFunc(changed, p.mayLackRevisions) {
 			return ErrContentCollected
 		} else if returnsTerms {
@@ -66,30 +68,51 @@ func (p *Planner) revertTerms(target *rowEffect) error {
 				p.rewrite(*t.version, p.getMergedTermPriority())
 			}
 		}
-		group, inverted := changed.computeGroup(), changed
+		group, inverted := changed.computeGroup(), changed.omitInnerReverts()
 		if p.proposeUndoneTotal(column, changed, target) {
 			inverted = nil
 		}
-		for _, t := range slices.Backward(inverted) { // a merge can hold an update and, later in the list, its revert
+		for _, t := range slices.Backward(inverted) {
 			priority := commit.Derived
-			if prior := decodeTerms(superseded).findState(t); t.kind == termRevert && p.row.IsDeleted() && p.row.findVersion(t.version.GetReference()) >= 0 &&
-				t.version.Priority != commit.Pending && (prior == nil || prior.version.Priority == commit.Pending) {
+			isLastValue := staysDeleted && !written.includesTerm(t)
+			if prior := decodeTerms(superseded).findState(t); t.kind == termRevert && p.row.IsDeleted() && (prior == nil || prior.version.Priority == commit.Pending) &&
+				(isLastValue || p.row.findVersion(t.version.GetReference()) >= 0 && t.version.Priority != commit.Pending) {
 				priority = commit.Pending
 			} else if slices.Contains(merged, t) {
 				priority = p.getMergedTermPriority()
 			}
-			p.invertChange(column, t, group, priority)
+			p.invertChange(column, t, group, changed.markInnerReverts(t), priority)
 		}
 		if target.isDeleted {
 			p.removeTerms(column, written)
 		}
 		held := p.readTerms(column)
-		p.copyTerms(column, slices.DeleteFunc(decodeTerms(superseded), func(t *term) bool {
+		returned := slices.DeleteFunc(decodeTerms(superseded), func(t *term) bool {
 			return changed.includesTerm(t) || changed.mayHaveFolded(t) || held.mayHaveFolded(t)
-		}))
+		})
+		for _, t := range returned {
+			if t.version.Priority == commit.Pending && p.row.IsDeleted() && held.findState(t) == nil {
+				p.rewrite(*t.version, commit.Pending)
+			}
+		}
+		p.copyTerms(column, returned)
+		p.writeOrphanedLastTerms(column)
 		p.recordResults(column, func(version *Version) bool { return version.Origin.IsZero() })
 	}
 	return nil
+}
+
+// writeOrphanedLastTerms writes the terms that an earlier step made last values, if this step has undone that deletion and another one remains.
+// A tombstone has only the last values of its own deletions.
+func (p *Planner) writeOrphanedLastTerms(column *schema.Column) {
+	if !p.row.IsDeleted() || slices.ContainsFunc(p.row.GetPresence(), func(version Version) bool { return version.isDrafted() && version.isEffectiveDeletion() }) {
+		return
+	}
+	for _, t := range decodeTerms(p.listDraftedLastTerms(column)) {
+		if !p.readTerms(column).includesTerm(t) {
+			p.rewrite(*t.version, commit.Pending)
+		}
+	}
 }
 
 // mayLackRevisions reports whether a deletion whose record is collected can have removed a revert of changed, which would outrank a new one
@@ -111,9 +134,21 @@ func (p *Planner) readMergedLastTerms(column *schema.Column, target *rowEffect) 
 	if len(merged) == 0 {
 		return nil
 	}
+	written := decodeTerms(target.Written.GetTerms(column))
+	for index, t := range merged {
+		if written.includesTerm(t) { // the branch has changed the term again after its deletion
+			merged[index] = written.findState(t)
+		}
+	}
 	earlier, _ := timeline.loadValues(slices.DeleteFunc(timeline.listVersions(), func(version Version) bool {
 		return version.Column != column.ID.GetTermRegister() || version.Generation != p.generation || version.Clock >= target.Clock
 	}))
+	for _, record := range timeline.records {
+		if record.By.Clock < target.Clock && slices.ContainsFunc(record.Versions, func(version Version) bool { return version.IsLastValue() }) {
+			removed := filterGeneration(timeline.readLastValues(record.By.Dot), p.generation)
+			earlier = append(earlier, removed.GetTerms(column)...)
+		}
+	}
 	known := decodeTerms(earlier)
 	for _, t := range merged {
 		t.setChangeSince(known, merged)
@@ -137,6 +172,11 @@ func (p *Planner) listRemovedTerms(column *schema.Column) (removed []Version) {
 	} else if p.stamp.Kind == commit.KindRevert {
 		removed = slices.Clone(p.stored.GetTerms(column))
 	}
+	return append(removed, p.listDraftedLastTerms(column)...)
+}
+
+// listDraftedLastTerms returns the terms of the selected row among the plan's last values.
+func (p *Planner) listDraftedLastTerms(column *schema.Column) (removed []Version) {
 	for _, last := range p.lastValues {
 		if last.Column == column.ID.GetTermRegister() && last.Generation == p.generation {
 			removed = append(removed, Version{Column: last.Column, Stamp: p.stamp, Value: last.Value, Annotation: last.Annotation})
@@ -168,9 +208,39 @@ func (l termList) computeGroup() uint64 {
 	return xxhash.Sum64(encoded)
 }
 
+// isInnerRevertOf reports whether t cancels only updates that its commit, a merge or a refresh, has added with update.
+func (t *term) isInnerRevertOf(update *term) bool {
+	return t.kind == termRevert && t.revision%2 == 1 && update.kind == termUpdate && t.chain == update.chain &&
+		t.start >= update.end-update.updateCount && t.end <= update.end && (t.id == update.id || t.end <= update.start)
+}
+
+// omitInnerReverts returns the terms that a revert inverts among l, the changes of one commit. An inner revert stays as it is, so that a later
+// merge can undo it. So does a term whose added updates one inner revert cancels.
+func (l termList) omitInnerReverts() termList {
+	return l.selectTerms(func(t *term) bool {
+		return !slices.ContainsFunc(l, func(other *term) bool {
+			return t.isInnerRevertOf(other) || other.isInnerRevertOf(t) && other.end-other.start == t.updateCount
+		})
+	})
+}
+
+// markInnerReverts returns the marks by which the inverse of changed, one of l, names its inner reverts; see listUndoneInnerReverts.
+func (l termList) markInnerReverts(changed *term) ReferenceMarks {
+	if changed.kind == termRevert {
+		return changed.version.getMarks().SelectSubject(seenStateSubject)
+	}
+	var inner termList
+	for _, t := range l {
+		if t.isInnerRevertOf(changed) {
+			inner = append(inner, t.withoutRevision())
+		}
+	}
+	return inner.markSeen()
+}
+
 // invertChange cancels the updates that the commit of changed has added or put back, or puts back those that it has cancelled.
 // If the added updates are cancelled already, it repeats that state; see isRedundantRevert.
-func (p *Planner) invertChange(column *schema.Column, changed *term, group uint64, priority commit.Priority) {
+func (p *Planner) invertChange(column *schema.Column, changed *term, group uint64, marks ReferenceMarks, priority commit.Priority) {
 	inverse := *changed
 	if changed.kind == termUpdate {
 		inverse = term{kind: termRevert, id: changed.id, chain: changed.chain, start: changed.end - changed.updateCount, end: changed.end, amount: changed.difference}
@@ -194,7 +264,7 @@ func (p *Planner) invertChange(column *schema.Column, changed *term, group uint6
 	}
 	version := Version{Column: column.ID.GetTermRegister(), Value: inverse.encode()}
 	if changed.kind == termUpdate || changed.isDatedRevert() {
-		version.Marks = version.getMarks().withClock(changed.version.getWriteClock())
+		version.Marks = marks.withClock(changed.version.getWriteClock())
 	}
 	if p.before.HasTags() {
 		version = version.WithTags(p.before.ListTagsOf(changed.version))
@@ -235,7 +305,11 @@ func (p *Planner) mergeTerms(change *branchRow, last *Row) {
 			removed, _ := change.Timeline.readRemoval(p.generation, func(*Supersession) bool { return true })
 			onBranch = slices.Concat(onBranch, removed.GetTerms(column))
 		}
-		kept, known := decodeTerms(onBranch), decodeTerms(slices.Concat(p.listKnownTerms(column), change.Before.SelectRow(p.generation).GetTerms(column)))
+		onNode := p.listKnownTerms(column)
+		if p.stored.IsDeleted() && !p.row.IsDeleted() { // the merge returns the row
+			onNode = append(onNode, p.listRemovedTerms(column)...)
+		}
+		kept, known := decodeTerms(onBranch), decodeTerms(slices.Concat(onNode, change.Before.SelectRow(p.generation).GetTerms(column)))
 		for _, t := range added {
 			t.setChangeSince(known, kept)
 			t.version.Value = t.encode()

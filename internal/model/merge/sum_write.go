@@ -141,13 +141,26 @@ func (d *Draft) copyTerms(column *schema.Column, terms termList) {
 }
 
 // returnTerms gives the selected row, which returns, the terms in removed. It writes its surviving ones again, so that the total is whole even
-// if a concurrent resolution discards those.
+// if a concurrent resolution discards those. A surviving state that contradicts the latest is written as a first write, so that its conflict opens.
 func (d *Draft) returnTerms(column *schema.Column, removed []Version) {
 	terms := decodeTerms(slices.Concat(d.row.GetTerms(column), removed))
+	var contradicting []Version
 	if column.Drop == nil {
+		for _, t := range terms.selectTerms(func(t *term) bool { return t.kind == termRevert }) {
+			for _, open := range listContradictions(d.row.GetTerms(column), t) {
+				state := *open.terms[1]
+				state.updateCount = 0
+				version := Version{Column: state.version.Column, Value: state.encode()}
+				version.Marks = state.version.Marks
+				contradicting = append(contradicting, version)
+			}
+		}
 		d.supersedeRegister(column.ID.GetTermRegister())
 	}
 	d.copyTerms(column, terms)
+	for _, version := range contradicting {
+		d.rewrite(version, commit.Pending)
+	}
 }
 
 // listRemovedTerms returns the terms among removed, which are versions that the deletions of row removed or discarded. It omits a term that its

@@ -40,6 +40,20 @@ func TestSumHistories(t *testing.T) {
 	runSeeds(t, 30, expectedPaths, runSumHistory)
 }
 
+// TestSumRevertHistories is TestSumHistories with mostly reverts, deletions and merges, so that they form chains on few differences.
+func TestSumRevertHistories(t *testing.T) {
+	t.Parallel()
+	runSeeds(t, 30, []string{"exact total", "restore", "revert of a revert", "revert of a merge"}, runSumRevertHistory)
+}
+
+// TestSumRevertRegressions replays histories of TestSumRevertHistories that have failed.
+func TestSumRevertRegressions(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{4, 20, 30, 35, 49, 50, 77, 79, 82, 92, 192, 206, 245, 276, 924} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { runSumRevertHistory(t, seed) })
+	}
+}
+
 // TestSumRegressions replays histories of TestSumHistories that have failed.
 func TestSumRegressions(t *testing.T) {
 	t.Parallel()
@@ -67,19 +81,28 @@ func TestPolicyRegressions(t *testing.T) {
 }
 
 func runSumHistory(t testing.TB, seed uint64) PathCounts {
+	return runSumSteps(t, seed, 2, (*sumHistory).drawSteps)
+}
+
+func runSumRevertHistory(t testing.TB, seed uint64) PathCounts {
+	return runSumSteps(t, seed, 1, (*sumHistory).drawRevertSteps)
+}
+
+func runSumSteps(t testing.TB, seed uint64, itemCount int64, drawSteps func(*sumHistory) []func(*node)) PathCounts {
 	h := &sumHistory{cluster: newEmptyCluster(t, seed), effects: map[causal.Dot]ledger{}}
 	for index := range 2 {
 		h.addNode(fmt.Sprint("n", index), vfs.NewCrashableMem())
 	}
 	h.nodes[0].ChangeSchema("CREATE TABLE stock (id INT PRIMARY KEY, item INT, amount BIGINT COMMENT 'mesh:merge=sum', KEY (amount))")
 	h.nodes[0].checkState()
-	for item := range int64(2) {
+	for item := range itemCount {
 		h.writeRow(&h.nodes[0].replica, func(transaction *store.Transaction, table *schema.Table) error {
 			return transaction.Put(table, []value.Value{value.FromInteger(item), value.FromInteger(item), value.FromInteger(initialAmount)})
 		})
 	}
 	syncNodes(h.nodes)
-	steps := h.drawSteps()
+	h.setupCommitCount = len(h.commits)
+	steps := drawSteps(h)
 	for range stepCount {
 		n := chooseItem(h.random, h.nodes...)
 		chooseItem(h.random, steps...)(n)
@@ -98,6 +121,7 @@ type difference struct{ item, amount int64 }
 
 // cancellation is the state of the revert of some differences: the number of times that they were reverted or put back.
 type cancellation struct {
+	name        string
 	differences []difference
 	count       int
 }
@@ -123,7 +147,7 @@ func newLedger(parts ...ledger) ledger {
 	return united
 }
 
-// recordToggles returns l, the ledger of a commit, with what it changes in before.
+// recordToggles returns l, the ledger of a commit, with what it changes in before. A difference that the commit both adds and cancels is no change.
 func (l ledger) recordToggles(before ledger) ledger {
 	added := map[int64][]difference{}
 	for _, update := range slices.SortedFunc(maps.Keys(l.differences), func(a, b difference) int { return int(a.amount - b.amount) }) {
@@ -131,12 +155,23 @@ func (l ledger) recordToggles(before ledger) ledger {
 			added[update.item] = append(added[update.item], update)
 		}
 	}
-	for _, differences := range added {
-		l.toggled = append(l.toggled, cancellation{differences: differences})
-	}
+	cancelled := map[difference]bool{}
 	for name, state := range l.cancellations {
-		if count := before.cancellations[name].count; state.count > count && state.count%2 != count%2 {
+		if count := before.cancellations[name].count; state.count <= count || state.count%2 == count%2 {
+			continue
+		}
+		if slices.ContainsFunc(state.differences, func(update difference) bool { return !slices.Contains(added[update.item], update) }) {
 			l.toggled = append(l.toggled, state)
+			continue
+		}
+		for _, update := range state.differences {
+			cancelled[update] = true
+		}
+	}
+	for _, differences := range added {
+		name := fmt.Sprint(differences)
+		if remaining := slices.DeleteFunc(differences, func(update difference) bool { return cancelled[update] }); len(remaining) > 0 {
+			l.toggled = append(l.toggled, cancellation{name: name, differences: remaining})
 		}
 	}
 	return l
@@ -159,7 +194,8 @@ func (l ledger) computeTotal(item int64) int64 {
 
 type sumHistory struct {
 	*cluster
-	effects map[causal.Dot]ledger
+	effects          map[causal.Dot]ledger
+	setupCommitCount int
 }
 
 func (h *sumHistory) getLedger(held causal.Coverage) ledger {
@@ -186,19 +222,40 @@ func (h *sumHistory) checkTotals(r *replica) {
 	}
 }
 
-func (h *sumHistory) drawSteps() []func(*node) {
-	onReplica := func(step func(*replica)) func(*node) {
-		return func(n *node) {
-			if n.branch.durable == nil || h.drawChance(60) {
-				step(&n.replica)
-				return
-			}
-			n.runOnBranch(func(opened *replica) {
-				step(opened)
-				h.checkTotals(opened)
-			})
+// newReplicaStep returns a step that runs on the node with a chance of nodePercent, and otherwise on its branch.
+func (h *sumHistory) newReplicaStep(nodePercent int, step func(*replica)) func(*node) {
+	return func(n *node) {
+		if n.branch.durable == nil || h.drawChance(nodePercent) {
+			step(&n.replica)
+			return
 		}
+		n.runOnBranch(func(opened *replica) {
+			step(opened)
+			h.checkTotals(opened)
+		})
 	}
+}
+
+func (h *sumHistory) drawRevertSteps() (steps []func(*node)) {
+	secondNodePercent := chooseItem(h.random, 0, 20, 50)
+	for _, candidate := range []action{
+		{3, h.newReplicaStep(25, h.updateAmount)}, {8, h.newReplicaStep(50, h.revertCommits)}, {chooseItem(h.random, 0, 2, 3), h.newReplicaStep(40, h.deleteRow)},
+		{1, h.newReplicaStep(60, h.resolveDeletion)}, {4, h.advanceBranch}, {1, func(*node) { syncNodes(h.nodes) }},
+	} {
+		steps = append(steps, slices.Repeat([]func(*node){func(*node) {
+			n := h.nodes[0]
+			if h.drawChance(secondNodePercent) {
+				n = h.nodes[1]
+			}
+			candidate.run(n)
+			h.checkTotals(&n.replica)
+		}}, candidate.weight)...)
+	}
+	return steps
+}
+
+func (h *sumHistory) drawSteps() []func(*node) {
+	onReplica := func(step func(*replica)) func(*node) { return h.newReplicaStep(60, step) }
 	steps := slices.Repeat([]func(*node){onReplica(h.updateAmount), func(n *node) { n.pullAll(chooseItem(h.random, h.nodes...)) }}, 12)
 	for _, candidate := range []action{
 		{8, onReplica(h.revertCommits)}, {6, onReplica(h.resolveDeletion)}, {1, onReplica(h.deleteRow)}, {1, onReplica(h.updateKey)}, {6, h.advanceBranch},
@@ -277,8 +334,7 @@ func (h *sumHistory) updateKey(r *replica) {
 }
 
 func (h *sumHistory) revertCommits(r *replica) {
-	const setupCommitCount = 3
-	candidates := r.selectCommits(r.durable)[setupCommitCount:]
+	candidates := r.selectCommits(r.durable)[h.setupCommitCount:]
 	candidates = candidates[max(0, len(candidates)-chooseItem(h.random, 2, 6, 30)):]
 	indexes := h.random.Perm(len(candidates))[:min(len(candidates), chooseItem(h.random, 1, 1, 1, 2))]
 	before, effect := h.getLedger(r.durable), newLedger()
@@ -288,9 +344,9 @@ func (h *sumHistory) revertCommits(r *replica) {
 	}) {
 		ids = append(ids, candidates[index].Dot.String())
 		for _, target := range slices.Backward(h.effects[candidates[index].Dot].toggled) {
-			name := fmt.Sprint(target.differences)
+			name := target.name
 			if count := newLedger(before, effect).cancellations[name].count; count%2 == target.count%2 {
-				effect.cancellations[name] = cancellation{target.differences, count + 1}
+				effect.cancellations[name] = cancellation{name, target.differences, count + 1}
 			}
 		}
 	}

@@ -246,6 +246,13 @@ func (r Row) listRevertDoubts(column *schema.Column, base *Version) (doubts []ui
 			(base.Writer.Kind == commit.KindWrite && base.Origin.IsZero() || base.Writer.Kind == commit.KindMerge) {
 			doubts = append(doubts, computeFingerprint("revert_of_replaced_difference", t))
 		}
+		for _, inner := range terms {
+			named := inner
+			if named.revision = 0; inner.kind == kindRevert && inner.chain == t.chain && inner.start >= t.start && inner.end <= t.end &&
+				t.revision%2 == 1 && inner.revision%2 == 0 && hasSeen(t.version, named) {
+				doubts = append(doubts, computeFingerprint("revert_and_its_undoing", inner, t))
+			}
+		}
 		var opposite term
 		for _, version := range r[column.ID.GetTermRegister()] {
 			if other := decodeTerm(version.Value); other.kind == kindRevert && [4]uint64{other.id, other.start, other.end, other.group} == [4]uint64{t.id, t.start, t.end, t.group} &&
