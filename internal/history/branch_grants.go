@@ -50,15 +50,15 @@ func (c GrantCoverage) coversColumns(table *schema.Table, isUsed func(name strin
 	}) || c.HasPrivilege(present.DatabaseName, getGrantedName(c.Present, present))
 }
 
-// coversDefinition is false if object or anything that it uses was replaced. Each identifier in its text counts as a use.
+// coversDefinition is false if object or anything that it uses was replaced. Each identifier in its text that can name an object counts as a use.
 func (c GrantCoverage) coversDefinition(owner *schema.Database, object *schema.StoredObject, isVisited map[*schema.StoredObject]bool) bool {
 	if isVisited[object] {
 		return true
 	} else if isVisited[object] = true; c.Present.HasReplacedObject(owner.ID, object) {
 		return false
 	}
-	isNamed := newNameMatcher(object)
-	isUsedColumn := func(name string) bool { return isNamed(name) || object.Sources != nil } // a view of formats 1 to 4 can have a star
+	hasIdentifier, isNamed := newNameMatchers(object, c.Other)
+	isUsedColumn := func(name string) bool { return hasIdentifier(name) || object.Sources != nil } // a view of formats 1 to 4 can have a star
 	for _, database := range c.Other.Databases {
 		if database != owner && !isNamed(database.Name) {
 			continue
@@ -68,7 +68,8 @@ func (c GrantCoverage) coversDefinition(owner *schema.Database, object *schema.S
 			return false
 		}
 		for _, used := range database.Objects {
-			if used.Kind != schema.ObjectTrigger && isNamed(used.Name) && !c.coversDefinition(database, used, isVisited) {
+			isUsable := used.Kind != schema.ObjectTrigger && (used.Kind != schema.ObjectProcedure || object.Kind != schema.ObjectView)
+			if isUsable && isNamed(used.Name) && !c.coversDefinition(database, used, isVisited) {
 				return false
 			}
 		}
@@ -76,20 +77,30 @@ func (c GrantCoverage) coversDefinition(owner *schema.Database, object *schema.S
 	return true
 }
 
-// newNameMatcher returns the test of whether the text of object can have an identifier.
-func newNameMatcher(object *schema.StoredObject) func(name string) bool {
-	identifiers, text := map[string]bool{}, strings.ToLower(object.Statement)
+// newNameMatchers returns the tests of whether the text of object can have an identifier, and can have it as the name of a database or of
+// an object in one. A name whose qualifier is no database of catalog is a column.
+func newNameMatchers(object *schema.StoredObject, catalog *schema.Catalog) (hasIdentifier, namesObject func(name string) bool) {
+	identifiers, objectNames, text := map[string]bool{}, map[string]bool{}, strings.ToLower(object.Statement)
 	if strings.Contains(text, "//") { // such a comment of formats 1 and 2 can hold a quote, so tokens would be wrong
-		return func(name string) bool {
+		hasIdentifier = func(name string) bool {
 			return strings.Contains(text, strings.ToLower(name)) || strings.ContainsAny(name, "`\"")
 		}
+		return hasIdentifier, hasIdentifier
 	}
-	for token := range lexer.ScanTokens(text, sql.NewSqlModeFromString(object.SQLMode).ParserOptions()) {
-		if token.Kind == lexer.Word || token.Kind == lexer.QuotedName {
-			identifier := lexer.UnquoteName(token.Text)
-			databaseName, _, _ := strings.Cut(identifier, "@")
-			identifiers[identifier], identifiers[databaseName] = true, true
+	tokens := slices.Collect(lexer.ScanTokens(text, sql.NewSqlModeFromString(object.SQLMode).ParserOptions()))
+	followsTable := false
+	for index, token := range tokens {
+		if token.Kind != lexer.Word && token.Kind != lexer.QuotedName {
+			followsTable = followsTable && token.Text == "."
+			continue
 		}
+		identifier := lexer.UnquoteName(token.Text)
+		databaseName, _, _ := strings.Cut(identifier, "@")
+		identifiers[identifier] = true
+		if index == 0 || tokens[index-1].Text != "." || !followsTable {
+			objectNames[identifier], objectNames[databaseName] = true, true
+		}
+		followsTable = catalog.GetDatabase(databaseName) == nil
 	}
-	return func(name string) bool { return identifiers[strings.ToLower(name)] }
+	return func(name string) bool { return identifiers[strings.ToLower(name)] }, func(name string) bool { return objectNames[strings.ToLower(name)] }
 }

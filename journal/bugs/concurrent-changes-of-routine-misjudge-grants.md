@@ -8,7 +8,7 @@ The clients tester, a model, found three cases. The first two were regressions o
 | `CREATE OR REPLACE FUNCTION` removed a grant if another node had created the equal function first | Replay keeps the first `Origin`, so the replacement looked like a drop | A drop whose commit continues the routine revokes nothing if that leads to the present one |
 | A concurrent `CREATE OR REPLACE` kept the grants of a dropped function | The replacement keeps the `Origin`, which excused every drop | A routine with both kinds of drop voids the grants that had seen neither |
 
-In the third case the replacement still stands without a conflict, as it would after the drop on one node.
+In the third case the replacement still stands without a conflict, as it would after the drop on one node. That is open (`open/schema_identity`). A conflict needs a new rule of schema replay, for which there was no time.
 
 **Cost.** One more replicated setting for each routine grant and granting node. It stays after a `REVOKE`, without effect, until the account is dropped.
 

@@ -12,3 +12,7 @@ A granted function needs no comparison: on a branch it has only its caller's pri
 Each check there scans the texts again; not measured.
 
 **Test.** `TestGrantDoesNotCoverOlderDependencyOfBranch`, and `fixed/view_grant_reads_older_inner_view_on_branch.py`.
+
+**Regression.** The statements tester, a model, found that replacing a procedure, table or view that is only named like a column denied the view's branch and `AS OF`. A view now uses no procedure, and a name whose
+qualifier is no database counts only as a column (`TestGrantCoversViewAfterReplacementOfObjectNamedLikeItsColumn`, `fixed/unrelated_procedure_ends_view_grant_for_past.py`). An alias or other unqualified name still counts
+(`open/view_names`). Telling those apart takes the parsed query; it was not attempted, since the error only denies.

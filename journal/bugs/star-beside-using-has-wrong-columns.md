@@ -14,3 +14,7 @@ The fixer of views, a model, saw that `t.*` beside `USING` started with the join
 **Cost.** Such a statement is bound twice unless its plan is cached, and the tree of any other uncached statement is walked once more; not measured.
 
 **Tests.** `joined_stars_test.go` and `viewQueries` in internal/sql/engine, `test/mysql/testdata/reports.sql`, and `fixed/qualified_star_puts_using_column_first.py`.
+
+**Regression.** The statements tester, a model, found error 1052 for a star with a column that has no unique qualified name. A table whose name another's alias repeats now gets its database
+(`TestJoinedStarTakesAliasThatEqualsTableOfOtherDatabase`). It stays open (`open/sql_results`) for a column of that alias which the table has too, and for two equal names in a derived table. Both need references by position,
+which were not attempted. Leaving such a star to the plan builder would return its swapped values.

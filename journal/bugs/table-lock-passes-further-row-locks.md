@@ -13,3 +13,6 @@ The clients tester, a model, found three faults of the [guard against table lock
 **Not covered.** A trigger's table is not locked, as it is in MySQL. A transaction that commits while the holder's statement runs is a race that no test covers.
 
 **Tests.** `TestWriteUnderTableLockFailsTransactionThatLockedItsRange`, `TestAutocommitStatementOutlastsTableLocksOnItsSource`, and in `fixed`: `table_lock_passes_range_lock_of_delete.py`, `trigger_of_table_lock_holder_passes_for_update.py`.
+
+**Regression.** The statements tester, a model, found that an `UPDATE` of one existing row by its primary key recorded a guard too, and failed for a holder's write of any other row. The guard is now recorded with the range
+lock, and not for such a row, whose write the commit checks. `TestWriteUnderTableLockFailsUpdateByKeyOnlyForItsRow` and `fixed/table_lock_fails_update_of_other_row.py` show it.

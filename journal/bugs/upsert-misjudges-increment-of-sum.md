@@ -10,3 +10,8 @@ An increment that read the cell in a subquery, a `WITH` or a `UNION` counted as 
 **Cost.** A `UNION` that reads the column on only one side conflicts, since its other rows can be totals.
 
 **Tests.** `TestUpsertOfAddedSumColumnAddsOnlyIncrements`, `fixed/upsert_from_derived_total_doubles_sum.py` and `fixed/upsert_increment_through_subquery_conflicts.py`.
+
+**Regression.** The statements tester, a model, found that `IF(s.quantity = 0, SUM(d.amount), 0)` in a derived table was now doubled: any child of an expression counted as an operand. Outside a derived table it always
+had been, as had `IF(q = 0, VALUES(q), q)`, `GREATEST(q, VALUES(q))` and a window that is ordered by the column. The value now passes only through arithmetic, conversions, rounding and numeric aggregates, and through a
+choice whose alternatives all have it or are 0 or NULL. The cost is a conflict for an increment through any other function, a window, or a choice such as `LEAST(q + n, 100)`. Arithmetic that cancels the column, such as
+`q + (total - q)`, is still an increment. The same test and `fixed/guarded_upsert_from_derived_table_doubles_sum.py` show it.

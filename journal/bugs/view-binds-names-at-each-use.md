@@ -27,3 +27,7 @@ That tester also showed two names that an added column still captures (`open/vie
 `CREATE VIEW` now refuses both with error 1235 and that remedy (`TestViewWithCapturableNameIsRefused`). It stays open for a view of formats 1 to 4 or from a dump, which a refusal would make unreadable or
 keep from loading. Replacing the subquery's table by a derived table would cover those; it was not built, since `restrictDerivedTables` skips subqueries, so a lookup could become a scan for each row.
 `CREATE VIEW ... AS TABLE t` was refused, because it has no star; it is now read as `SELECT * FROM t`.
+
+**Regressions of the refusal.** The statements tester, a model, found that a dump with `--compact` did not load, since it lacks the settings that mark a dump. The variable `@saved_col_connection`, which a dump sets before
+each view, now marks it too. `k AS k` was refused for a subquery of `HAVING`, and is now qualified like a plain `k`. The scripts are `fixed/compact_dump_of_view_does_not_load.py` and
+`fixed/view_refuses_alias_of_same_column.py`. The refusal of the aliases `T` and `t` stays: aliases ignore case, and without it an added column changed that view's rows.

@@ -3,6 +3,7 @@ package typing
 import (
 	"cmp"
 	"slices"
+	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
@@ -99,6 +100,16 @@ func ComparesJSONWithText(ctx *sql.Context, candidate sql.Expression) bool {
 func IsChoice(candidate sql.Expression) bool {
 	_, ok := candidate.(*choice)
 	return ok
+}
+
+// ListAlternatives returns the operands of which an aligned choice, GREATEST or LEAST returns one, or nil for any other expression.
+func ListAlternatives(candidate sql.Expression) []sql.Expression {
+	if chosen, isChoice := candidate.(*choice); isChoice {
+		return chosen.originalResults
+	} else if call, isCall := candidate.(sql.FunctionExpression); isCall && slices.Contains([]string{"greatest", "least"}, strings.ToLower(call.FunctionName())) {
+		return call.Children()
+	}
+	return nil
 }
 
 func (c *choice) keepDigits() sql.Expression {

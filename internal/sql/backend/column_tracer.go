@@ -7,12 +7,13 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/plan"
+	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"meshdb/internal/model/schema"
 	"meshdb/internal/model/typing"
 )
 
-// columnTracer tells whether the stored value of one column is an operand of a result. A condition that only selects rows does not
+// columnTracer tells whether the stored value of one column is an operand of a result. A condition that only selects rows or a value does not
 // count. Its answer is false where it cannot follow the plan.
 type columnTracer struct {
 	ctx        *sql.Context
@@ -29,7 +30,7 @@ func (t columnTracer) isInUpsertOperand(operand sql.Expression, destination, sou
 		}
 		return t.isInExpression(operand, []sql.Node{source, destination})
 	} else if !typing.IsInsertedValue(operand) {
-		return isValueOperator(operand) && slices.ContainsFunc(operand.Children(), func(child sql.Expression) bool { return t.isInUpsertOperand(child, destination, source) })
+		return t.isInChildren(operand, func(child sql.Expression) bool { return t.isInUpsertOperand(child, destination, source) })
 	}
 	inserted, isField := operand.Children()[0].(*expression.GetField)
 	if !isField {
@@ -44,13 +45,27 @@ func (t columnTracer) isInUpsertOperand(operand sql.Expression, destination, sou
 	return t.isInResult(source, position, nil)
 }
 
-// isValueOperator is false for an expression whose subquery only selects.
-func isValueOperator(operand sql.Expression) bool {
-	switch operand.(type) {
-	case *plan.ExistsSubquery, *plan.InSubquery:
+// valueKeepingFunctions return their first argument, rounded or aggregated.
+var valueKeepingFunctions = strings.Fields("abs avg ceil ceiling floor max min round sum truncate")
+
+// isInChildren reports whether operator passes on the value of a child for which hasColumn is true. If operator returns one of several
+// alternatives, that must hold for each except 0 and NULL, since any other can be a total.
+func (t columnTracer) isInChildren(operator sql.Expression, hasColumn func(child sql.Expression) bool) bool {
+	if alternatives := typing.ListAlternatives(operator); alternatives != nil {
+		alternatives = slices.DeleteFunc(slices.Clone(alternatives), isZeroOrNull)
+		return len(alternatives) > 0 && !slices.ContainsFunc(alternatives, func(child sql.Expression) bool { return !hasColumn(child) })
+	} else if _, isWindowed := operator.(interface{ GetPartitionKeys() []sql.Expression }); isWindowed ||
+		isStoredFunctionCall(operator) || len(operator.Children()) == 0 || types.Boolean.Equals(operator.Type(t.ctx)) {
 		return false
+	} else if call, isCall := operator.(sql.FunctionExpression); isCall {
+		return slices.Contains(valueKeepingFunctions, strings.ToLower(call.FunctionName())) && hasColumn(call.Children()[0])
 	}
-	return true
+	return slices.ContainsFunc(operator.Children(), hasColumn)
+}
+
+func isZeroOrNull(operand sql.Expression) bool {
+	literal, isLiteral := operand.(*expression.Literal)
+	return isLiteral && (literal.Value() == nil || strings.Trim(literal.String(), "0.") == "")
 }
 
 // isInExpression takes the nodes whose columns operand can name, the innermost first.
@@ -71,7 +86,7 @@ func (t columnTracer) isInExpression(operand sql.Expression, inputs []sql.Node) 
 		}
 		return false
 	}
-	return isValueOperator(operand) && slices.ContainsFunc(operand.Children(), func(child sql.Expression) bool { return t.isInExpression(child, inputs) })
+	return t.isInChildren(operand, func(child sql.Expression) bool { return t.isInExpression(child, inputs) })
 }
 
 // isInResult takes a position in the schema of node. Of a set operation, it must hold for both sides.

@@ -80,12 +80,10 @@ func (s *Scan) chooseLocks(ctx *sql.Context) *scanLocks {
 	locks := &scanLocks{rowLocker: newRowLocker(ctx, s.source), mode: rowlock.Exclusive, isRead: isRead}
 	if isRead {
 		locks.clause = *s.table.readLock
+		t.recordGuardTable(s.source, s.table)
 	}
 	locks.waitsForRanges = !locks.clause.SkipsLocked
 	locks.holdsRanges = locks.waitsForRanges && (t.isolation != ReadCommitted || t.attempt.restartCost >= maxUnheldRestartCost)
-	if isRead || locks.holdsRanges && t.isolation != Autocommit {
-		t.recordGuardTable(s.source, s.table)
-	}
 	if locks.clause.IsShared && !s.isSearch {
 		locks.mode = rowlock.Shared
 	}
@@ -140,6 +138,9 @@ func (r *trackedRange) extendRange(entryKey []byte, isOneRow bool) error {
 	locks := r.scan.locks
 	if locks == nil || !locks.waitsForRanges {
 		return nil
+	}
+	if s := r.scan; locks.holdsRanges && !isOneRow && s.transaction.isolation != Autocommit { // the commit checks a written row itself
+		s.transaction.recordGuardTable(s.source, s.table)
 	}
 	space, keys := locks.getSpace(r.read.Table, r.read.Index), r.getKeys()
 	var request rowlock.Request

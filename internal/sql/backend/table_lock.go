@@ -174,7 +174,7 @@ func (t *Transaction) checkReadable(name TableIdentity) error {
 	return nil
 }
 
-// recordGuardTable precedes a locking read of a table, that of a write's input, or a transaction's search for rows to write. The holder of a WRITE lock ignores the row locks.
+// recordGuardTable precedes a locking read of a table, that of a write's input, or the range lock of a transaction's search for rows to write. The holder of a WRITE lock ignores the row locks.
 func (t *Transaction) recordGuardTable(opened *source, read *table) {
 	name := TableIdentity{read.branchName, read.definition.ID}
 	if _, isRecorded := opened.guardTables[name]; isRecorded || len(t.lockedTables) > 0 || t.Statement.WaitPolicy == IgnoreRowLocks {

@@ -37,6 +37,11 @@ func TestJoinedStarKeepsTheOrderInEachKindOfStatement(t *testing.T) {
 	}
 }
 
+func TestJoinedStarTakesAliasThatEqualsTableOfOtherDatabase(t *testing.T) {
+	newTestNode(t).root.requireRows(joinedTables+"; CREATE DATABASE archive; CREATE TABLE archive.d (id INT, n INT); INSERT INTO archive.d VALUES (1, 9); "+
+		"SELECT * FROM archive.d JOIN (SELECT * FROM doses) d USING (id)", "1 9 7")
+}
+
 func TestPreparedJoinedStarKeepsTheOrder(t *testing.T) {
 	node := newTestNode(t)
 	node.root.execute(joinedTables)

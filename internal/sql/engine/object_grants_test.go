@@ -250,6 +250,8 @@ func TestGrantDoesNotCoverOlderDependencyOfBranch(t *testing.T) {
 		"view":                   {"SELECT name FROM names", maskView},
 		"nested view":            {"SELECT name FROM `nested names`", maskView},
 		"view of other database": {"SELECT name FROM reports.listed", maskView},
+		"qualified view":         {"SELECT name FROM MAIN . names", maskView},
+		"qualified function":     {"SELECT main.mask_name(name) FROM patients", maskFunction},
 		"function":               {"SELECT MASK_NAME(name) FROM patients", maskFunction},
 		"table":                  {"SELECT name FROM patients", "RENAME TABLE patients TO records; CREATE TABLE patients AS SELECT 'masked' AS name"},
 	} {
@@ -270,6 +272,16 @@ func TestGrantDoesNotCoverOlderDependencyOfBranch(t *testing.T) {
 			analyst.requireRows("SELECT * FROM granted", "Ada")
 		})
 	}
+}
+
+func TestGrantCoversViewAfterReplacementOfObjectNamedLikeItsColumn(t *testing.T) {
+	node := newTestNode(t)
+	node.root.execute("CREATE TABLE stays (ward INT, bed INT, discharge INT); INSERT INTO stays VALUES (1, 2, 3); CREATE TABLE ward (id INT); CREATE VIEW bed AS SELECT 1; " +
+		"CREATE PROCEDURE discharge() SELECT 1; CREATE VIEW report AS SELECT ward, s.bed, discharge FROM stays s ORDER BY discharge; CREATE USER analyst; " +
+		"GRANT SELECT ON report TO analyst; GRANT EXECUTE ON PROCEDURE main.mesh_branch TO analyst")
+	node.openSession("analyst", "main").execute("CALL mesh_branch('study')")
+	node.root.execute("RENAME TABLE ward TO wards; CREATE OR REPLACE VIEW bed AS SELECT 2; DROP PROCEDURE discharge; CREATE PROCEDURE discharge() SELECT 2")
+	node.openSession("analyst", "main@study").requireRows("SELECT * FROM report", "1 2 3")
 }
 
 func TestGrantDoesNotCoverOlderObjectOfBranch(t *testing.T) {

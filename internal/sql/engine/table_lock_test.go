@@ -225,9 +225,10 @@ func TestLongStatementExcludesSyncThatKeepsBreakingItsConstraints(t *testing.T) 
 
 func TestWriteUnderTableLockFailsTransactionThatLockedItsRange(t *testing.T) {
 	for name, testCase := range map[string]struct{ read, holderScript string }{
-		"delete":  {"DELETE FROM doses WHERE patient_id = 7", "LOCK TABLES doses WRITE; INSERT INTO doses VALUES (2, 7)"},
-		"update":  {"UPDATE doses SET id = id + 10 WHERE patient_id = 7", "LOCK TABLES doses WRITE; INSERT INTO doses VALUES (2, 7)"},
-		"trigger": {"SELECT * FROM doses WHERE patient_id = 7 FOR UPDATE", "LOCK TABLES orders WRITE; INSERT INTO orders VALUES (7)"},
+		"delete":     {"DELETE FROM doses WHERE patient_id = 7", "LOCK TABLES doses WRITE; INSERT INTO doses VALUES (2, 7)"},
+		"update":     {"UPDATE doses SET id = id + 10 WHERE patient_id = 7", "LOCK TABLES doses WRITE; INSERT INTO doses VALUES (2, 7)"},
+		"absent key": {"DELETE FROM doses WHERE id = 2", "LOCK TABLES doses WRITE; INSERT INTO doses VALUES (2, 7)"},
+		"trigger":    {"SELECT * FROM doses WHERE patient_id = 7 FOR UPDATE", "LOCK TABLES orders WRITE; INSERT INTO orders VALUES (7)"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			writer, holder := newSessionPair(t, "CREATE TABLE doses (id INT PRIMARY KEY, patient_id INT, KEY (patient_id)); CREATE TABLE orders (patient_id INT); "+
@@ -238,6 +239,17 @@ func TestWriteUnderTableLockFailsTransactionThatLockedItsRange(t *testing.T) {
 			writer.requireRows("BEGIN; "+testCase.read+"; INSERT INTO doses VALUES (1, 8); COMMIT; SELECT patient_id FROM doses WHERE id = 1", "8")
 		})
 	}
+}
+
+func TestWriteUnderTableLockFailsUpdateByKeyOnlyForItsRow(t *testing.T) {
+	writer, holder := newSessionPair(t, "CREATE TABLE stock (id INT PRIMARY KEY, quantity INT); INSERT INTO stock VALUES (1, 0), (2, 0)")
+	const update = "UPDATE stock SET quantity = quantity + 1 WHERE id = "
+	writer.execute("BEGIN; " + update + "2")
+	holder.execute("LOCK TABLES stock WRITE; " + update + "1; UNLOCK TABLES")
+	writer.execute("COMMIT; BEGIN; " + update + "2")
+	holder.execute("LOCK TABLES stock WRITE; " + update + "2; UNLOCK TABLES")
+	writer.requireError("COMMIT", 1213)
+	writer.requireRows("SELECT * FROM stock", "1 1", "2 2")
 }
 
 func TestAutocommitStatementOutlastsTableLocksOnItsSource(t *testing.T) {

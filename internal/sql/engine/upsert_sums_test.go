@@ -28,6 +28,28 @@ func TestUpsertOfAddedSumColumnAddsOnlyIncrements(t *testing.T) {
 		"SELECT id, quantity FROM stock s ON DUPLICATE KEY UPDATE stock.quantity = VALUES(quantity) + 5":                            "10",
 		"SELECT * FROM (SELECT s.id, s.quantity + d.amount AS n" + joined + ") e ON DUPLICATE KEY UPDATE quantity = e.n":            "10",
 		"SELECT id, quantity + 5 FROM stock WHERE id = 1 UNION ALL SELECT id, quantity + 1 FROM stock WHERE id = 2" + inserted:      "10",
+
+		"SELECT stock_id, amount FROM deliveries ON DUPLICATE KEY UPDATE quantity = IF(quantity = 0, VALUES(quantity), quantity)":       "5",
+		"SELECT stock_id, amount FROM deliveries ON DUPLICATE KEY UPDATE quantity = GREATEST(quantity, VALUES(quantity))":               "5",
+		"SELECT stock_id, amount FROM deliveries ON DUPLICATE KEY UPDATE quantity = COALESCE(NULLIF(quantity, 0), amount)":              "5",
+		"SELECT stock_id, amount FROM deliveries ON DUPLICATE KEY UPDATE quantity = CASE quantity WHEN 0 THEN amount ELSE quantity END": "5",
+		"SELECT stock_id, amount FROM deliveries ON DUPLICATE KEY UPDATE quantity = IF(amount > 0, 5, quantity)":                        "5",
+		"SELECT stock_id, amount FROM deliveries ON DUPLICATE KEY UPDATE quantity = amount * (quantity = 0)":                            "5",
+		"SELECT stock_id, amount FROM deliveries ON DUPLICATE KEY UPDATE quantity = amount * (NOT quantity)":                            "5",
+		"SELECT stock_id, amount FROM deliveries ON DUPLICATE KEY UPDATE quantity = amount * (quantity IN (0, 1))":                      "5",
+		"SELECT stock_id, amount FROM deliveries ON DUPLICATE KEY UPDATE quantity = amount * (quantity BETWEEN 0 AND 1)":                "5",
+		"SELECT stock_id, amount FROM deliveries ON DUPLICATE KEY UPDATE quantity = amount * (1 - SIGN(quantity))":                      "5",
+		"SELECT stock_id, amount FROM deliveries ON DUPLICATE KEY UPDATE quantity = IFNULL(quantity, 0) + amount":                       "10",
+		"SELECT stock_id, amount FROM deliveries ON DUPLICATE KEY UPDATE quantity = COALESCE(quantity, 0.0) + amount":                   "10",
+		"SELECT stock_id, amount FROM deliveries ON DUPLICATE KEY UPDATE quantity = GREATEST(quantity + amount, 0)":                     "10",
+		"SELECT stock_id, amount FROM deliveries ON DUPLICATE KEY UPDATE quantity = IF(amount > 0, quantity + amount, quantity)":        "10",
+		"SELECT stock_id, amount FROM deliveries ON DUPLICATE KEY UPDATE quantity = quantity + IF(quantity < 9, amount, 0)":             "10",
+		"SELECT stock_id, amount FROM deliveries ON DUPLICATE KEY UPDATE quantity = ROUND(quantity + amount / 1)":                       "10",
+		"SELECT stock_id, amount FROM deliveries ON DUPLICATE KEY UPDATE quantity = CAST(quantity AS SIGNED) + amount":                  "10",
+		"SELECT * FROM (SELECT s.id, IF(s.quantity = 0, SUM(d.amount), 0) AS n" + joined + " GROUP BY s.id) e" + inserted:               "5",
+		"SELECT s.id, SUM(d.amount) OVER (PARTITION BY s.id ORDER BY s.quantity)" + joined + inserted:                                   "5",
+		"SELECT s.id, 4 + COUNT(s.quantity)" + joined + " GROUP BY s.id" + inserted:                                                     "5",
+		"SELECT s.id, SUM(d.amount) + ANY_VALUE(s.quantity)" + joined + " GROUP BY s.id" + inserted:                                     "10",
 	} {
 		t.Run(query, func(t *testing.T) {
 			node := newTestNode(t)

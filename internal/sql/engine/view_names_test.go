@@ -219,6 +219,15 @@ func TestViewWithCapturableNameIsRefused(t *testing.T) {
 		session.requireRows("CREATE OR REPLACE VIEW v AS "+remedy+"; SELECT * FROM v", expected...)
 		session.requireRows("SET foreign_key_checks = 0, sql_mode = 'NO_AUTO_VALUE_ON_ZERO'; CREATE OR REPLACE VIEW dumped AS "+query+
 			"; SET foreign_key_checks = 1, sql_mode = DEFAULT; SELECT * FROM dumped", expected...)
+		session.requireRows("SET @saved_col_connection = @@collation_connection; CREATE OR REPLACE VIEW dumped AS "+query+
+			"; SET @saved_col_connection = NULL; SELECT * FROM dumped", expected...)
+	}
+	for _, selected := range []string{"clinic AS clinic", "patients.clinic AS Clinic"} {
+		query := "SELECT " + selected + " FROM patients GROUP BY clinic HAVING (SELECT COUNT(*) FROM staff WHERE home = clinic) > 0"
+		expected := session.execute(query)
+		require.NotEmpty(t, expected)
+		session.requireRows("CREATE OR REPLACE VIEW v AS "+query+"; ALTER TABLE staff ADD clinic TEXT; SELECT * FROM v", expected...)
+		session.execute("ALTER TABLE staff DROP clinic")
 	}
 	session.execute("CREATE VIEW same_table AS SELECT id FROM patients t WHERE id = (SELECT MAX(t.id) FROM patients t WHERE clinic = 'north')")
 }

@@ -146,7 +146,7 @@ func (s *Session) resolveViewNames(ctx *sql.Context, text string, options sqlpar
 		}
 		return columns, nil
 	})
-	if err == nil && (viewColumns.CapturableName == "" || backend.IsLoadingDump(ctx)) { // a view of MySQL or of an earlier format can have one
+	if err == nil && (viewColumns.CapturableName == "" || isLoadingDumpedView(ctx)) { // a view of MySQL or of an earlier format can have one
 		return resolved, nil
 	}
 	refusal := backend.NewUnsupportedError(fmt.Sprintf("a view whose names cannot be resolved (%v)", err), "list and qualify its columns")
@@ -159,4 +159,10 @@ func (s *Session) resolveViewNames(ctx *sql.Context, text string, options sqlpar
 		_, bindErr = s.bindStatement(ctx, written.tree, written.text)
 	}
 	return "", cmp.Or(bindErr, refusal)
+}
+
+// isLoadingDumpedView also recognizes a dump with --compact, which omits the settings, by the variable that it sets before each view.
+func isLoadingDumpedView(ctx *sql.Context) bool {
+	_, savedCollation, err := ctx.GetUserVariable(ctx, "saved_col_connection")
+	return err == nil && savedCollation != nil || backend.IsLoadingDump(ctx)
 }

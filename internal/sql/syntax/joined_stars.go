@@ -3,6 +3,7 @@ package syntax
 import (
 	"cmp"
 	"slices"
+	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
@@ -98,11 +99,15 @@ func addProbe(query *sqlparser.Select, removeProbe func()) {
 		}
 	}
 	condition := typing.InjectCall("joined stars", func(ctx *sql.Context, bound ...sql.Expression) (sql.Expression, error) {
-		sources, preceding := map[sqlparser.TableExpr]*namedSource{}, nameScope{}
+		sources := map[sqlparser.TableExpr]*namedSource{}
 		for index, table := range tables {
 			source := describeBoundTable(table, bound[index].(*plan.Subquery).Query.Schema(ctx))
-			source.markEqualNames(&preceding)
-			sources[table], preceding.sources = source, append(preceding.sources, source)
+			for _, other := range sources {
+				if strings.EqualFold(other.alias, source.alias) { // an alias has no database
+					source.needsDatabase, other.needsDatabase = source.DatabaseName != "", other.DatabaseName != ""
+				}
+			}
+			sources[table] = source
 		}
 		from, err := joinSources(query.From, sources)
 		if err != nil {

@@ -101,6 +101,16 @@ type selectedColumn struct {
 	syntax *sqlparser.AliasedExpr
 }
 
+// hidesColumn reports whether c has an alias, and is anything but column, which has that name.
+func (c selectedColumn) hidesColumn(column sourceColumn) bool {
+	if c.syntax == nil || c.syntax.As.IsEmpty() {
+		return false
+	}
+	named, isColumn := c.syntax.Expr.(*sqlparser.ColName)
+	return !isColumn || !named.Name.EqualString(column.name) ||
+		!named.Qualifier.IsEmpty() && (column.source.needsDatabase || !strings.EqualFold(named.Qualifier.Name.String(), column.source.alias))
+}
+
 func (s *nameScope) findSelected(name string) (index int) {
 	return slices.IndexFunc(s.selected, func(column selectedColumn) bool { return strings.EqualFold(column.name, name) })
 }
@@ -280,7 +290,7 @@ func (r *viewResolver) formatReference(name string, innermost *nameScope) string
 	for scope := innermost; scope != nil; scope = scope.parent {
 		columns, index := scope.findColumns(name), scope.findSelected(name)
 		switch {
-		case len(columns) > 1, index >= 0 && scope.prefersSelected && (scope == innermost || len(columns) > 0 && scope.selected[index].syntax != nil && !scope.selected[index].syntax.As.IsEmpty()):
+		case len(columns) > 1, index >= 0 && scope.prefersSelected && (scope == innermost || len(columns) > 0 && scope.selected[index].hidesColumn(columns[0])):
 			return recordIfKept("")
 		case len(columns) == 1:
 			if !columns[0].source.needsDatabase {

@@ -3,19 +3,12 @@
 The total must be 5, not 10 (conflicts, "Filling an added column"). In the control the derived column has another name.
 """
 
-from harness import IS_CONTROL, create_cluster, report_result, sync_nodes
+from harness import IS_CONTROL, report_result, sync_nodes
 from queries import list_conflicts
+from stock import create_stock_cluster
 
 ALIAS = "total" if IS_CONTROL else "quantity"
-a, b = create_cluster(
-    2,
-    "CREATE TABLE stock (id INT PRIMARY KEY)",
-    "CREATE TABLE deliveries (id INT PRIMARY KEY, stock_id INT, amount INT)",
-    "INSERT INTO stock VALUES (1)",
-    "INSERT INTO deliveries VALUES (1, 1, 2), (2, 1, 3)",
-    "ALTER TABLE stock ADD COLUMN quantity INT NOT NULL DEFAULT 0",
-    "CALL mesh_set_policy('stock', 'quantity', 'sum')",
-)
+a, b = create_stock_cluster()
 for node in (a, b):
     node.run_query(
         "INSERT INTO stock (id, quantity) SELECT * FROM"
