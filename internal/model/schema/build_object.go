@@ -17,14 +17,17 @@ func (c *Catalog) buildObjects(database *Database) {
 		definition, targetID := object.definition, hashID("object target", object.id)
 		report := func(id ID, cause error) {
 			conflict := newConflict(id, object.origin, 0, definition.Statement, cause)
-			conflict.isAllowed = definition.Kind == ObjectTrigger && id != hashID("object", object.id)
+			conflict.isAllowed = definition.Kind == ObjectTrigger
+			if id == getObjectNameConflictID(object.id) {
+				conflict.isAllowed = c.state.recreatesHiddenObject(database, &definition)
+			}
 			c.allConflicts = append(c.allConflicts, conflict)
 		}
 		table := database.GetTable(object.target.tableName)
 		switch {
 		case object.isDropped || c.state.dismissed[targetID]:
 		case database.GetObject(definition.Kind, definition.Name) != nil:
-			report(hashID("object", object.id), newError(ErrObjectExists, "%s %s", strings.ToLower(string(definition.Kind)), definition.Name))
+			report(getObjectNameConflictID(object.id), newError(ErrObjectExists, "%s %s", strings.ToLower(string(definition.Kind)), definition.Name))
 		case definition.Kind == ObjectView && database.GetTable(definition.Name) != nil:
 			report(targetID, newError(ErrTableExists, "%s; the view is inactive", definition.Name))
 			database.inactiveObjects = append(database.inactiveObjects, &definition)
@@ -42,6 +45,18 @@ func (c *Catalog) buildObjects(database *Database) {
 	}
 	restoreObjectOrder(database.Objects, c.state.databases[database.ID])
 }
+
+// recreatesHiddenObject reports whether a revert made created from a dropped object which had lost its name to the one that database shows.
+func (s *state) recreatesHiddenObject(database *Database, created *StoredObject) bool {
+	objects, standing := s.databases[database.ID].objects, database.GetObject(created.Kind, created.Name)
+	standingIndex := slices.IndexFunc(objects, func(object member[StoredObject]) bool { return object.id == standing.ID })
+	return slices.ContainsFunc(objects[standingIndex+1:], func(object member[StoredObject]) bool {
+		return object.isDropped && object.definition.Statement == created.Statement && object.definition.CreatedUnixMicros == created.CreatedUnixMicros
+	})
+}
+
+// getObjectNameConflictID returns the ID of the Conflict that a stored object has if an earlier one has its name.
+func getObjectNameConflictID(object ID) ID { return hashID("object", object) }
 
 // restoreObjectOrder moves each object that a revert created again to the index of the dropped original, because triggers run in order.
 func restoreObjectOrder(objects []*StoredObject, state databaseState) {

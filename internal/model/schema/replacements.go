@@ -62,7 +62,16 @@ func (s *state) findRepetition(id ID) (change ID, found repetition) {
 	return change, found
 }
 
-// recordReplacements sets the Replaces or SeenReplacements of change, which is being planned.
+// omitConcurrentDefinitions removes the definitions of other commits from the Dependents of revert, a drop that undoes the creation of a stored
+// object. Only those remain that lost the name to that object and whose Conflict was dismissed.
+func (s *state) omitConcurrentDefinitions(revert *Change) {
+	ids := s.listMemberIDs(revert)
+	revert.Dependents = slices.DeleteFunc(revert.Dependents, func(id ID) bool {
+		return slices.Index(ids, id) < slices.Index(ids, revert.Object) || !s.dismissed[getObjectNameConflictID(id)]
+	})
+}
+
+// recordReplacements sets the Replaces or SeenReplacements of change, which is being planned, and limits the Dependents of a revert.
 func (s *state) recordReplacements(change *Change) {
 	if change.Replaces, change.SeenReplacements = 0, nil; change.getCreatedObject() != 0 {
 		var last memberSummary
@@ -73,6 +82,9 @@ func (s *state) recordReplacements(change *Change) {
 		}
 		change.Replaces = cmp.Or(last.id, noReplacedMember)
 	} else if change.Kind.isDrop() && change.Object != 0 {
+		if change.Kind == KindDropObject && change.Reverted.Change != 0 {
+			s.omitConcurrentDefinitions(change)
+		}
 		change.SeenReplacements = []ID{}
 		for _, id := range append([]ID{change.Object}, change.Dependents...) {
 			_, counted := s.findRepetition(id)

@@ -259,6 +259,71 @@ func TestConcurrentStoredObjects(t *testing.T) {
 	require.Empty(t, a.catalog.Conflicts)
 }
 
+func TestRevertKeepsConcurrentStoredObject(t *testing.T) {
+	for _, kind := range []schema.ObjectKind{schema.ObjectView, schema.ObjectTrigger, schema.ObjectProcedure, schema.ObjectFunction} {
+		for _, test := range []struct {
+			name                     string
+			hasOriginal, isDismissed bool
+			revertedIndex            int
+			isMerge, isRefused       bool
+			expectedStatement        string
+		}{
+			{name: "standing creation", expectedStatement: "second"},
+			{name: "hidden creation", revertedIndex: 1, expectedStatement: "first"},
+			{name: "hidden merge", hasOriginal: true, revertedIndex: 1, isMerge: true, expectedStatement: "first"},
+			{name: "standing replacement", hasOriginal: true, isRefused: true},
+			{name: "hidden replacement", hasOriginal: true, revertedIndex: 1, isRefused: true},
+			{name: "standing replacement after keep", hasOriginal: true, isDismissed: true, expectedStatement: "original"},
+			{name: "hidden merge after keep", hasOriginal: true, isDismissed: true, revertedIndex: 1, isMerge: true, expectedStatement: "first"},
+		} {
+			t.Run(string(kind)+"/"+test.name, func(t *testing.T) {
+				a, b := newNode(1), newNode(2)
+				a.run(t, "create database main")
+				replaceObject := func(n *node, statement string) schema.Record {
+					database := n.catalog.GetDatabase("main")
+					changes := []schema.Change{schema.CreateObject(database.ID, schema.StoredObject{Kind: kind, Name: "x", Statement: statement})}
+					if replaced := database.GetObject(kind, "x"); replaced != nil {
+						changes = slices.Insert(changes, 0, schema.DropObject(database.ID, replaced.ID))
+					}
+					require.NoError(t, n.apply(t, changes...))
+					return n.records[len(n.records)-1]
+				}
+				if test.hasOriginal {
+					replaceObject(a, "original")
+				}
+				b.receive(a.records)
+				target := []schema.Record{replaceObject(a, "first"), replaceObject(b, "second")}[test.revertedIndex]
+				a.receive(b.records)
+				if test.isDismissed {
+					require.NoError(t, a.apply(t, schema.DismissConflict(a.catalog.Conflicts[0].ID)))
+				}
+				if test.isMerge {
+					target.Changes = a.catalog.ListEffectiveChanges(target.Dot)
+				}
+				inverses, err := a.catalog.Invert(target.Changes)
+				if test.isRefused {
+					require.ErrorIs(t, err, schema.ErrNotInvertible)
+					return
+				}
+				require.NoError(t, err)
+				require.NoError(t, a.apply(t, inverses...))
+				object := a.catalog.GetDatabase("main").GetObject(kind, "x")
+				require.NotNil(t, object)
+				require.Equal(t, test.expectedStatement, object.Statement)
+				require.Empty(t, a.catalog.Conflicts)
+				if test.revertedIndex == 1 { // the revert of the revert returns the hidden definition to a conflict
+					inverses, err = a.catalog.Invert(a.getLastChanges())
+					require.NoError(t, err)
+					require.NoError(t, a.apply(t, inverses...))
+					require.Equal(t, "first", a.catalog.GetDatabase("main").GetObject(kind, "x").Statement)
+					require.Len(t, a.catalog.Conflicts, 1)
+					require.Equal(t, "second", a.catalog.Conflicts[0].Statement)
+				}
+			})
+		}
+	}
+}
+
 func TestReplayIgnoresHeldRecordsAndPlannedChanges(t *testing.T) {
 	n := newNode(1)
 	n.run(t, baseDDL)
