@@ -8,6 +8,9 @@ A tester, a model, found three cases on running nodes. One connection scanned a 
 | It updated or inserted an old row. | The scan lost that column for all rows, or was discarded. | The same. |
 | It verified the copy by a query. | Each scan replaced the last. | A scan that has fed a table stays its source until a scan of all its columns has fed that table. |
 
+Another tester, a model, found that the drop then listed the rows of the connection's own `TRUNCATE`, unconditional `DELETE` or `SET old = NULL`, if new values followed, and those of its own revert.
+These commits were not remembered as its own. Now they are (`drop_lists_rows_of_own_truncate.py`).
+
 **Cost.** The drop lists the rows that another connection deletes for such a migration. A long-lived connection that drops a table itself can list more edits, since its earlier scans now count. Each scan holds up to 16,384 runs
 of consecutive own commits in memory, and the drop lists the own writes beyond them. Nothing new is stored.
 

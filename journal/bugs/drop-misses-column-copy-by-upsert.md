@@ -6,6 +6,18 @@ A tester, a model, found it on a running node. `INSERT INTO t ... SELECT ... FRO
 
 **Fix.** Such a statement records a copy for each added column whose value can depend on an older column.
 
-**Cost.** If the query has a derived table, a union or a grouping, each column that it reads counts as a source, so a drop of one can list later edits needlessly.
+Another tester, a model, found two faults of that fix:
 
-**Tests.** `TestDropListsTheEditThatAnUpsertOfTheSameTableMissed` and `drop_loses_edit_after_column_copy_by_upsert.py`.
+| Fault | Cause | Rule now |
+|---|---|---|
+| A `REPLACE` of one row of totals hid a missed edit of another row. | Each unfiltered `REPLACE` counted as a complete repetition of the copy, although it can write other keys. | None does. A repeated run still carries over the edits of the rows that it writes. |
+| `REPLACE INTO t SELECT * FROM t` counted as a copy of every column. | The plan has no projection. | A selected value that shows a stored column unchanged depends only on that column. |
+
+**Open.** If any other value comes from a derived table, a union or a grouping, each column that the query reads counts as a source, so a drop of one can list later edits needlessly
+(`upsert_of_totals_counts_as_column_copy.py`). Tracing each value through those was not tried.
+
+**Open.** A `REPLACE` writes all columns of a row in one commit, which the drop takes for a write of both the old and the new value. So one that repeats the stale new value hides the missed edit
+(`replace_with_stale_column_hides_missed_edit.py`), as it did before this fix. No fix was tried.
+
+**Tests.** `TestDropListsTheEditThatAnUpsertOfTheSameTableMissed`, `TestReplaceOfOtherRowsDoesNotRepeatAColumnCopy`, `TestReplaceOfAColumnByItselfIsNoCopy`,
+`drop_loses_edit_after_column_copy_by_upsert.py`, `replace_from_own_table_hides_missed_edit.py` and `replace_with_star_counts_as_column_copy.py`.

@@ -37,6 +37,9 @@ makes each scanned table of under twice its size a source until `gc` prunes that
 only the drop of the whole table or database counts that. A further row or a repeated scan of the connection withdraws it, and so does a table that has doubled or halved. A job that writes one row for each of a table's, such as an invoice,
 is no copy, and that table's drop now lists the later edits needlessly. The node cannot tell the two apart, so it fails closed.
 
+A tester, a model, showed that the counts are equal after each read of a one-row table that one write follows (`read_of_settings_row_makes_drop_list_edits.py`, open). Requiring two rows was tried and undone: the case
+"table of one row" of the first test below then lost its edit without a conflict. Letting a later `INSERT ... SELECT` withdraw the scan was rejected without a trial, because a backup before the drop has the same statements.
+
 **Open.** In the other cases with a target that had rows, the node sees what it sees of an application: a scan, inserts into a table in use, an edit and a drop. The written values can be any function of the read ones.
 `column_drop_loses_edit_after_copy_into_table_with_rows.py` has the statements of the case "unrelated inserts" of the second test below, which must list nothing. `drop_loses_edit_after_two_connections_extend_table.py` has those of a report beside
 an application, for which the first two rejected rules failed. So it is for a copy that reads in pages, or filters rows. All facts but the first are only

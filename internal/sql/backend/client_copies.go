@@ -169,9 +169,7 @@ func (t *Transaction) publishCopies(written *source) {
 
 func (w rowWriter) traceFills(table *schema.Table, before, after []value.Value, isChanged func(commit.ColumnID) bool) error {
 	copies := &w.transaction.clientCopies
-	if !w.transaction.Statement.isClearing {
-		copies.traceScannedWrite(table.ID, after == nil)
-	}
+	copies.traceScannedWrite(table.ID, after == nil && !w.transaction.Statement.isClearing)
 	if copies.writeCount++; after == nil {
 		return nil
 	}

@@ -23,7 +23,7 @@ func TraceCopies(ctx *sql.Context, insert *plan.InsertInto, origins []*sql.Colum
 			return err
 		}
 		for _, source := range sources {
-			if err := cmp.Or(tracer.recordRowCopy(insert, origins, source, target), tracer.recordUpsertCopies(insert, source, target)); err != nil {
+			if err := cmp.Or(tracer.recordRowCopy(insert, origins, source, target), tracer.recordUpsertCopies(insert, origins, source, target)); err != nil {
 				return err
 			}
 			showsColumn := func(origin *sql.Column, column *schema.Column) bool {

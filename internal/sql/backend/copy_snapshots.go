@@ -98,7 +98,8 @@ func (t assignmentTracer) recordRowCopy(insert *plan.InsertInto, origins []*sql.
 }
 
 // recordUpsertCopies records the added columns that insert, if it is an upsert or a REPLACE, fills from older ones of their own table.
-func (t assignmentTracer) recordUpsertCopies(insert *plan.InsertInto, source, target *table) error {
+// The record never has IsComplete, because the query can compute other keys. origins is as in TraceCopies.
+func (t assignmentTracer) recordUpsertCopies(insert *plan.InsertInto, origins []*sql.Column, source, target *table) error {
 	definition := target.definition
 	if !canMigrate(source, target) || source.definition.ID != definition.ID || !insert.IsReplace && !insert.OnDupExprs.HasUpdates() {
 		return nil
@@ -110,12 +111,11 @@ func (t assignmentTracer) recordUpsertCopies(insert *plan.InsertInto, source, ta
 		}
 		statement := schemachange.Copy{Source: definition.ID, Target: definition.ID, TargetColumn: column.ID}
 		for _, input := range definition.Columns {
-			if input.IsStored && isNewer(opened.GetCatalog(), definition, column.ID, definition, input.ID) && t.upsertsFromColumn(insert, definition, column, input) {
+			if input.IsStored && isNewer(opened.GetCatalog(), definition, column.ID, definition, input.ID) && t.upsertsFromColumn(insert, origins, definition, column, input) {
 				statement.SourceColumns = append(statement.SourceColumns, input.ID)
 			}
 		}
 		if slices.Sort(statement.SourceColumns); len(statement.SourceColumns) > 0 {
-			statement.IsComplete = insert.IsReplace && !containsNode(t.ctx, insert.Source, isFilter)
 			err = t.recordStatement(opened, statement)
 		}
 	}
@@ -123,9 +123,9 @@ func (t assignmentTracer) recordUpsertCopies(insert *plan.InsertInto, source, ta
 }
 
 // upsertsFromColumn reports whether the value that insert gives to column of an existing row can depend on input. Both are of table.
-func (t assignmentTracer) upsertsFromColumn(insert *plan.InsertInto, table *schema.Table, column, input *schema.Column) bool {
+func (t assignmentTracer) upsertsFromColumn(insert *plan.InsertInto, origins []*sql.Column, table *schema.Table, column, input *schema.Column) bool {
 	if insert.IsReplace {
-		return t.selectsFromColumn(insert, table, column.Name, input)
+		return t.selectsFromColumn(insert, origins, table, column.Name, input)
 	}
 	selected := assignmentTracer{ctx: t.ctx, root: insert.Source}
 	return slices.ContainsFunc(insert.OnDupExprs.ExplicitUpdateExprs(), func(assignment sql.Expression) bool {
@@ -134,19 +134,21 @@ func (t assignmentTracer) upsertsFromColumn(insert *plan.InsertInto, table *sche
 		return isField && strings.EqualFold(assigned.Name(), column.Name) && (selected.readsColumn(operand, nil, table, input) ||
 			t.containsExpression(operand, func(inspected sql.Expression) bool {
 				field, isField := inspected.(*expression.GetField)
-				return isField && (isComputedFrom(table, table.GetColumn(field.Name()), input) || t.selectsFromColumn(insert, table, field.Name(), input))
+				return isField && (isComputedFrom(table, table.GetColumn(field.Name()), input) || t.selectsFromColumn(insert, origins, table, field.Name(), input))
 			}))
 	})
 }
 
 // selectsFromColumn reports whether the value that the query of insert has for the column name can depend on input. Both are of table.
-func (t assignmentTracer) selectsFromColumn(insert *plan.InsertInto, table *schema.Table, name string, input *schema.Column) bool {
+func (t assignmentTracer) selectsFromColumn(insert *plan.InsertInto, origins []*sql.Column, table *schema.Table, name string, input *schema.Column) bool {
 	index := slices.Index(table.Columns, table.GetColumn(name))
 	if len(insert.ColumnNames) > 0 {
 		index = slices.IndexFunc(insert.ColumnNames, func(listed string) bool { return strings.EqualFold(listed, name) })
 	}
 	if index < 0 {
 		return false
+	} else if index < len(origins) && origins[index] != nil && strings.EqualFold(origins[index].Source, table.Name) {
+		return isComputedFrom(table, table.GetColumn(origins[index].Name), input)
 	}
 	query := insert.Source.Children()[0]
 	for {

@@ -217,6 +217,7 @@ func (t declaredTable) Truncate(ctx *sql.Context) (int, error) {
 	if err != nil {
 		return 0, err
 	}
+	getTransaction(ctx).clientCopies.traceScannedWrite(t.definition.ID, false)
 	for err == nil && rows.Next() {
 		err = source.Delete(t.definition, rows.GetKey())
 	}

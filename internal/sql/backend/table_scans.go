@@ -26,7 +26,7 @@ type tableScan struct {
 	// ownCommits lists the connection's commits that have written the scanned table. hasPendingWrite is true if its transaction has.
 	ownCommits      *commitRanges
 	hasPendingWrite bool
-	// hasOwnDeletion is true once the connection has deleted a row of the scanned table.
+	// hasOwnDeletion is true once the connection has deleted a row of the scanned table, other than by clearing it.
 	hasOwnDeletion bool
 }
 
@@ -138,6 +138,15 @@ func (t *Transaction) TraceCommit(result CommitResult) {
 			scan.ownCommits.addCommit(result.Commit)
 		}
 		scan.hasPendingWrite = false
+	}
+}
+
+// TraceRevert notes the commit dot, which can be zero, of the connection's revert in branchName. It can have written any scanned table.
+func (t *Transaction) TraceRevert(branchName string, dot causal.Dot) {
+	for _, scan := range t.clientCopies.tableScans {
+		if scan.branchName == branchName && !dot.IsZero() {
+			scan.ownCommits.addCommit(dot)
+		}
 	}
 }
 

@@ -30,6 +30,7 @@ const (
 	createAmounts = "admin: CREATE TABLE amounts (code VARCHAR(9) PRIMARY KEY, amount INT, unit TEXT, source INT)"
 	insertAmount  = "INSERT INTO amounts VALUES ('D%d', %[1]d000, 'mg', 0)"
 	readDoses     = "reader: SELECT * FROM rx"
+	listFirstRow  = "SELECT kind FROM mesh_conflicts WHERE CAST(row_key AS CHAR) = '[1]'"
 )
 
 func formatAmountInserts(connection string, ids ...int) string {
@@ -57,6 +58,7 @@ func TestDropListsTheEditThatACopyBySeveralConnectionsMissed(t *testing.T) {
 		"column into a table":    {[]string{createAmounts, readDoses, formatAmountInserts("writer", 1, 2, 3)}, dropDoseColumn, false},
 		"target with rows":       {[]string{createAmounts, formatAmountInserts("admin", 8, 9), readDoses, formatAmountInserts("reader", 1, 2, 3)}, dropDoseTable, true},
 		"one row for each":       {[]string{createAmounts, formatAmountInserts("admin", 8, 9), readDoses, formatAmountInserts("reader", 1, 2, 3)}, dropDoseTable, true},
+		"table of one row":       {[]string{"admin: DELETE FROM rx WHERE id > 1", createAmounts, formatAmountInserts("admin", 8, 9), readDoses, formatAmountInserts("reader", 1)}, dropDoseTable, true},
 		"one update for each":    {[]string{createAmounts, formatAmountInserts("admin", 1, 2, 3), readDoses, "reader: UPDATE amounts SET amount = 7"}, dropDoseTable, true},
 		"each row, then a flag":  {[]string{createAmounts, formatAmountInserts("admin", 9), readDoses, formatAmountInserts("reader", 1, 2, 3), "reader: UPDATE rx SET drug = 'copied'"}, dropDoseTable, true},
 		"each row, then deleted": {[]string{createAmounts, formatAmountInserts("admin", 9), readDoses, formatAmountInserts("reader", 1, 2, 3), "reader: DELETE FROM rx WHERE id > 1"}, dropDoseTable, true},
@@ -84,7 +86,6 @@ func TestDropListsTheEditThatACopyBySeveralConnectionsMissed(t *testing.T) {
 }
 
 func TestDropListsTheMissedWriteDespiteFurtherStepsOfTheMigration(t *testing.T) {
-	const listFirstRow = "SELECT kind FROM mesh_conflicts WHERE CAST(row_key AS CHAR) = '[1]'"
 	copying := []string{"admin: INSERT INTO rx VALUES (4, 'd', 1), (5, 'e', 1)", createAmounts, formatAmountInserts("admin", 9), readDoses, formatAmountInserts("reader", 1, 2, 3, 4, 5)}
 	for _, step := range []string{
 		"UPDATE rx SET dose = 0 WHERE id = 3",
@@ -93,6 +94,11 @@ func TestDropListsTheMissedWriteDespiteFurtherStepsOfTheMigration(t *testing.T) 
 		"UPDATE rx SET id = 7 WHERE id = 3",
 		"DELETE FROM rx WHERE id = 3",
 		"DELETE FROM rx WHERE id < 3; DELETE FROM rx WHERE id < 9",
+		"UPDATE rx SET dose = NULL; UPDATE rx SET dose = 2 WHERE id = 3",
+		"DELETE FROM rx; INSERT INTO rx VALUES (7, 'g', 1), (8, 'h', 1), (9, 'i', 1)",
+		"UPDATE rx SET dose = 0 WHERE id = 3; SET @last = mesh_last_commit(); CALL mesh_revert(@last)",
+		"DELETE FROM rx WHERE id = 3; SET @last = mesh_last_commit(); CALL mesh_revert(@last)",
+		"TRUNCATE rx; INSERT INTO rx VALUES (7, 'g', 1), (8, 'h', 1), (9, 'i', 1)",
 		"SELECT COUNT(*) FROM rx WHERE dose > 0",
 		"SELECT id FROM rx WHERE drug = 'x'; CREATE TABLE steps (id INT PRIMARY KEY); INSERT INTO steps VALUES (1)",
 		"SELECT * FROM rx",
@@ -100,7 +106,7 @@ func TestDropListsTheMissedWriteDespiteFurtherStepsOfTheMigration(t *testing.T) 
 		for _, write := range []string{"", "user: " + editDose, "peer: " + editDose, "user: DELETE FROM rx WHERE id = 1"} {
 			for _, drop := range []string{"reader: " + dropDoseTable, "admin: " + dropDoseTable, "reader: " + dropDoseColumn} {
 				// Another connection's drop takes a repeated scan for that of a worker.
-				if step == "SELECT * FROM rx" && strings.HasPrefix(drop, "admin") || strings.Contains(write+step, "DELETE") && strings.HasSuffix(drop, dropDoseColumn) {
+				if step == "SELECT * FROM rx" && strings.HasPrefix(drop, "admin") || (strings.Contains(write+step, "DELETE") || strings.Contains(step, "TRUNCATE")) && strings.HasSuffix(drop, dropDoseColumn) {
 					continue
 				}
 				t.Run(step+","+write+","+drop, func(t *testing.T) {
@@ -117,20 +123,45 @@ func TestDropListsTheMissedWriteDespiteFurtherStepsOfTheMigration(t *testing.T) 
 }
 
 func TestDropListsTheEditThatAnUpsertOfTheSameTableMissed(t *testing.T) {
-	for _, copying := range []string{
+	for _, statements := range []string{
 		"INSERT INTO rx (id, mg) SELECT id, dose * 1000 FROM rx AS old ON DUPLICATE KEY UPDATE mg = VALUES(mg)",
 		"INSERT INTO rx (id, mg) SELECT * FROM (SELECT id, dose * 1000 AS n FROM rx) AS new ON DUPLICATE KEY UPDATE mg = new.n",
 		"INSERT INTO rx (id) SELECT id FROM rx AS old ON DUPLICATE KEY UPDATE mg = rx.dose * 1000",
 		"INSERT INTO rx (id) SELECT id FROM rx AS old ON DUPLICATE KEY UPDATE mg = old.dose * 1000",
 		"REPLACE INTO rx SELECT id, drug, dose, dose * 1000 FROM rx",
+		"REPLACE INTO rx SELECT * FROM (SELECT id, drug, dose, dose AS mg FROM rx) AS old",
 		"REPLACE INTO rx SELECT id, drug, dose, dose * 1000 FROM rx WHERE id < 2; REPLACE INTO rx SELECT id, drug, dose, dose * 1000 FROM rx WHERE id >= 2",
 	} {
-		t.Run(copying, func(t *testing.T) {
+		t.Run(statements, func(t *testing.T) {
 			t.Parallel()
-			copying := "admin: ALTER TABLE rx ADD mg INT;" + copying
+			copying := "admin: ALTER TABLE rx ADD mg INT;" + statements
 			runOnConnections(t, copying, "user: "+editDose, "peer: "+dropDoseColumn).requireRows(listSchemaConflict, "[1]")
 			runOnConnections(t, copying, "peer: "+dropDoseColumn).requireRows(listConflicts)
 			runOnConnections(t, copying, "user: UPDATE rx SET drug = 'x'", "admin: ALTER TABLE rx DROP drug").requireRows(listConflicts)
+			runOnConnections(t, copying, "user: "+editDose, "admin: "+statements, "peer: "+dropDoseColumn).requireRows(listConflicts)
+		})
+	}
+}
+
+func TestReplaceOfOtherRowsDoesNotRepeatAColumnCopy(t *testing.T) {
+	for _, query := range []string{
+		"SELECT 0, 'total', SUM(dose), SUM(mg) FROM rx",
+		"SELECT id + 10, drug, dose, dose * 1000 FROM rx",
+		"SELECT 3, 'c', 1, (SELECT MAX(dose) FROM rx)",
+	} {
+		t.Run(query, func(t *testing.T) {
+			t.Parallel()
+			runOnConnections(t, "admin: ALTER TABLE rx ADD mg INT; UPDATE rx SET mg = dose * 1000", "peer: "+editDose, "admin: REPLACE INTO rx "+query+";"+dropDoseColumn).
+				requireRows(listFirstRow, "schema")
+		})
+	}
+}
+
+func TestReplaceOfAColumnByItselfIsNoCopy(t *testing.T) {
+	for _, query := range []string{"SELECT * FROM rx WHERE id = 2", "SELECT * FROM rx", "SELECT * FROM (SELECT * FROM rx WHERE id = 2) AS old"} {
+		t.Run(query, func(t *testing.T) {
+			t.Parallel()
+			runOnConnections(t, "admin: ALTER TABLE rx ADD mg INT; REPLACE INTO rx "+query, "user: "+editDose, "admin: "+dropDoseColumn).requireRows(listConflicts)
 		})
 	}
 }
