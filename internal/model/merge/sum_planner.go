@@ -96,20 +96,27 @@ func (p *Planner) revertTerms(target *rowEffect) error {
 			}
 		}
 		p.copyTerms(column, returned)
-		p.writeOrphanedLastTerms(column)
+		p.writeOrphanedLastTerms(column, target)
 		p.recordResults(column, func(version *Version) bool { return version.Origin.IsZero() })
 	}
 	return nil
 }
 
-// writeOrphanedLastTerms writes the terms that an earlier step made last values, if this step has undone that deletion and another one remains.
-// A tombstone has only the last values of its own deletions.
-func (p *Planner) writeOrphanedLastTerms(column *schema.Column) {
+// writeOrphanedLastTerms writes the last values of the deletions that this step has undone besides that of target, if another one remains.
+// A tombstone has only the last values of its own deletions. Of a stored deletion, only the states of reverts are written.
+func (p *Planner) writeOrphanedLastTerms(column *schema.Column, target *rowEffect) {
 	if !p.row.IsDeleted() || slices.ContainsFunc(p.row.GetPresence(), func(version Version) bool { return version.isDrafted() && version.isEffectiveDeletion() }) {
 		return
 	}
-	for _, t := range decodeTerms(p.listDraftedLastTerms(column)) {
-		if !p.readTerms(column).includesTerm(t) {
+	orphaned := p.listDraftedLastTerms(column)
+	for _, deletion := range p.before.ListDeletions() {
+		if deletion != target.Dot && !slices.Contains(p.row.ListDeletions(), deletion) {
+			last := filterGeneration(p.getTimeline().readLastValues(deletion), p.generation)
+			orphaned = append(orphaned, last.GetTerms(column)...)
+		}
+	}
+	for _, t := range decodeTerms(orphaned) {
+		if (t.version.isDrafted() || t.kind == termRevert) && !p.readTerms(column).includesTerm(t) {
 			p.rewrite(*t.version, commit.Pending)
 		}
 	}

@@ -49,7 +49,7 @@ func TestSumRevertHistories(t *testing.T) {
 // TestSumRevertRegressions replays histories of TestSumRevertHistories that have failed.
 func TestSumRevertRegressions(t *testing.T) {
 	t.Parallel()
-	for _, seed := range []uint64{4, 20, 30, 35, 49, 50, 77, 79, 82, 92, 192, 206, 245, 276, 924} {
+	for _, seed := range []uint64{4, 20, 30, 35, 49, 50, 77, 79, 82, 92, 192, 206, 245, 276, 924, 2008} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) { runSumRevertHistory(t, seed) })
 	}
 }
