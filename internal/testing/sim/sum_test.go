@@ -54,6 +54,14 @@ func TestSumRevertRegressions(t *testing.T) {
 	}
 }
 
+// TestOpenSumHistoryStillFails replays the history of journal/bugs/open-restore-omits-state-of-sum-revert.md, which is expected to fail.
+func TestOpenSumHistoryStillFails(t *testing.T) {
+	t.Parallel()
+	recorder := &failureRecorder{TB: t}
+	recorder.runWithCleanups(func() { runSumRevertHistory(recorder, 3281) })
+	require.Contains(t, recorder.output.String(), "the total of item", "seed 3281 does not fail checkTotals; if its bug is fixed, make it a regression seed")
+}
+
 // TestSumRegressions replays histories of TestSumHistories that have failed.
 func TestSumRegressions(t *testing.T) {
 	t.Parallel()
