@@ -6,7 +6,10 @@
 
 **Fix.** A row with different values and owners from two untagged inserts is in no scope until it is resolved. An edit that is concurrent with a row's only, untagged insert is withheld.
 
-**Open.** Both rules need the insert's own value beside the other. Once edits have superseded every such value, nothing tells the patients apart (`edited_collision_of_format_3_reaches_other_scope.py`).
-A model reproduced it on running nodes, and had no time for a fix.
+**Second fix.** The first rule needed the inserts' own values, which edits can supersede. Two untagged inserts and different owners now suffice.
 
-**Test.** The scripts `format_3_collision_opens_both_patients` and `format_3_reused_key_discloses_edit_of_earlier_patient`.
+**Cost.** A row that two nodes inserted alike in those formats, and whose owner is then in a conflict, is in no scope until that is resolved.
+
+**Limit.** The second rule still needs the insert's own value beside the edit.
+
+**Test.** The scripts `format_3_collision_opens_both_patients`, `edited_collision_of_format_3_reaches_other_scope` and `format_3_reused_key_discloses_edit_of_earlier_patient`.

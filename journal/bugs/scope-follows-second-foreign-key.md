@@ -10,7 +10,8 @@
 
 **Cost.** A table with a tied key to a `UNIQUE` column, or to a `shared` or `full_only` table that leads to the root, is `full_only` until an administrator names its owner key.
 
-**Open.** Concurrency is recorded only among one table's keys. A key whose parent gets its own key to the root concurrently still ranks by clock (`concurrent_key_of_parent_selects_owner_by_clock.py`).
-A model reproduced it on running nodes, and had no time for a fix.
+**Second fix.** Concurrency was recorded only among one table's keys, so a key whose parent got its own key to the root concurrently ranked by clock. An added key now also lists the latest added keys of other tables, usually one,
+which gives the causal order of all. Two candidates tie if the additions that connected them are concurrent. Keys of formats 1 to 4 still rank by clock.
 
-**Test.** `TestMigrationNeverSelectsAnotherOwnerKey`, `TestRandomMigrationsNeverFollowSecondForeignKey`, `TestConcurrentForeignKeysWithholdTable`.
+**Test.** `TestMigrationNeverSelectsAnotherOwnerKey`, `TestRandomMigrationsNeverFollowSecondForeignKey`, `TestConcurrentForeignKeysWithholdTable`, `TestKeyOfParentTiesOnlyWithConcurrentKeyOfChild`,
+`concurrent_key_of_parent_selects_owner_by_clock.py`.

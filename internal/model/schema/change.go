@@ -108,6 +108,7 @@ type Change struct {
 	// a drop of format 1 or 2. For KindSetCredentials, it lists the revocations.
 	SeenChanges []ID `json:",omitzero"`
 	// SeenForeignKeys lists, in a KindAddForeignKey and the drop of a table, column or foreign key, the foreign keys that the author's table had or had had. It is nil in formats 1 to 4.
+	// A KindAddForeignKey also lists the latest added keys of other tables.
 	SeenForeignKeys []ID `json:",omitzero"`
 	// Dependents lists the indexes and constraints on a dropped object that the author knew of. In a restore,
 	// it lists the confirmations of the drop, and for KindSetCredentials the changes that it replaces. For

@@ -209,6 +209,9 @@ func (p *planner) completeTableChange(table *tableState) (err error) {
 	if slices.Contains([]Kind{KindAddForeignKey, KindDropForeignKey, KindDropColumn, KindDropTable}, change.Kind) {
 		change.SeenForeignKeys = table.listForeignKeyIDs()
 	}
+	if change.Kind == KindAddForeignKey {
+		change.SeenForeignKeys = p.catalog.appendLatestAddedKeys(change.SeenForeignKeys)
+	}
 	switch change.Kind {
 	case KindRenameTable:
 		return p.completeRenameTable(table)

@@ -152,10 +152,16 @@ func (g referenceGraph) listCandidates(table *schema.Table, includesEarlier bool
 }
 
 // precedes reports whether c led to the root before later did, as far as the author of later could see.
-func (c candidate) precedes(later candidate) bool {
+func (c candidate) precedes(catalog *schema.Catalog, later candidate) bool {
 	first := later.keys[0]
-	return c.keys[0].connectedAt < first.connectedAt && (first.SeenKeys == nil || first.DeclaredAt < first.connectedAt || c.keys[0].declaredIn != first.declaredIn ||
-		slices.ContainsFunc(c.keys, func(key connectedKey) bool { return slices.Contains(first.SeenKeys, key.ID) }))
+	// The addition that connected a key can be of an ancestor's table.
+	if !slices.ContainsFunc(c.keys, func(key connectedKey) bool {
+		return key.connectedAt < first.connectedAt && !catalog.AreKeyAdditionsConcurrent(key.connectedAt, first.connectedAt)
+	}) {
+		return false
+	}
+	return first.SeenKeys == nil || first.DeclaredAt < first.connectedAt || c.keys[0].declaredIn != first.declaredIn ||
+		slices.ContainsFunc(c.keys, func(key connectedKey) bool { return slices.Contains(first.SeenKeys, key.ID) })
 }
 
 // ownerChoice is the owner key of a table, which can be nil.
@@ -179,7 +185,7 @@ func (g referenceGraph) chooseOwnerKey(table *schema.Table, rule boundRule) (cho
 		if index := slices.IndexFunc(candidates, func(other candidate) bool { return slices.Equal(other.positions, positions) }); index >= 0 {
 			choice.key = g.findFollowableKey(table, candidates[index])
 		}
-	} else if len(candidates) > 0 && !slices.ContainsFunc(candidates[1:], func(later candidate) bool { return !candidates[0].precedes(later) }) {
+	} else if len(candidates) > 0 && !slices.ContainsFunc(candidates[1:], func(later candidate) bool { return !candidates[0].precedes(g.catalog, later) }) {
 		choice.key = g.findFollowableKey(table, candidates[0])
 	}
 	for _, listed := range candidates {

@@ -86,22 +86,14 @@ func (r *Rule) IsAmbiguous(row *merge.Row, reference Reference, references []Ref
 	return len(tagsByOwner) > 0
 }
 
-// hasUntaggedCollision reports whether references differ, and row has different values from two inserts without a tag, as in formats 1 to 3.
-// Nothing tells their later edits and children apart.
+// hasUntaggedCollision reports whether references differ, and row has two inserts without a tag, as in formats 1 to 3.
+// Nothing tells their later edits and children apart, and those edits can have superseded each value in which the inserts differed.
 func hasUntaggedCollision(row *merge.Row, references []Reference) bool {
 	if !slices.ContainsFunc(references, func(other Reference) bool { return !bytes.Equal(other.Key, references[0].Key) }) {
 		return false
 	}
 	inserts := listUntaggedInserts(row)
-	for index := range row.Versions {
-		version := &row.Versions[index]
-		if version.Column != commit.PresenceColumn && slices.Contains(inserts, version.GetOrigin()) && slices.ContainsFunc(row.GetRegister(version.Column), func(other merge.Version) bool {
-			return other.GetOrigin() != version.GetOrigin() && slices.Contains(inserts, other.GetOrigin()) && !bytes.Equal(other.Value, version.Value)
-		}) {
-			return true
-		}
-	}
-	return false
+	return slices.ContainsFunc(inserts, func(origin causal.Dot) bool { return origin != inserts[0] })
 }
 
 func listUntaggedInserts(row *merge.Row) (origins []causal.Dot) {
@@ -209,6 +201,13 @@ type Parent struct {
 	OriginalTags merge.Tags
 	// removalClock is that of the deletion or key update of a former parent, if a child table has lacked its owner key since. Else it is zero.
 	removalClock causal.Clock
+	// ReuseClock is the clock at which the parent took the key of an earlier row, if HasUnenforcedChild is true. Else it is zero.
+	ReuseClock causal.Clock
+}
+
+// HasUnenforcedChild reports whether the constraint of a child table's owner key is dropped.
+func (r *Rule) HasUnenforcedChild() bool {
+	return slices.ContainsFunc(r.Children, func(child *Rule) bool { return !child.IsEnforced() })
 }
 
 // NewFormerParent returns the Parent for row, of the rule's table, which is no longer shown under its birth key.
@@ -249,7 +248,8 @@ func (r *Rule) listMeantIdentities(row *merge.Row, reference Reference) (identit
 // IsChildOf reports whether reference, of row, means parent, and only those of its inserts that the scope may read.
 func (r *Rule) IsChildOf(row *merge.Row, reference Reference, parent *Parent) bool {
 	switch identities := r.listMeantIdentities(row, reference); {
-	case identities != nil && !slices.Contains(identities, parent.Identity), r.mayMeanLaterRow(row, reference, parent):
+	case identities != nil && !slices.Contains(identities, parent.Identity), identities == nil && reference.Version.Clock < parent.ReuseClock,
+		r.mayMeanLaterRow(row, reference, parent):
 		return false
 	case parent.OriginalTags != nil && reference.Version.MeansNoOriginal(r.OwnerKey, parent.OriginalTags) &&
 		row.GetMarksOf(reference.Version).IsForFormerTarget(r.OwnerKey, reference.Key):

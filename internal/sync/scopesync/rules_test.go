@@ -138,6 +138,28 @@ func TestConcurrentForeignKeysWithholdTable(t *testing.T) {
 	assert.Equal(t, []string{"own"}, laptop.Run("SELECT note FROM samples"))
 }
 
+func TestKeyOfParentTiesOnlyWithConcurrentKeyOfChild(t *testing.T) {
+	additions := []string{"ALTER TABLE trips ADD FOREIGN KEY (patient) REFERENCES patients (id)", addDonorKey}
+	for first, ownerKey := range []string{"by_trip", "by_donor"} {
+		for _, isConcurrent := range []bool{true, false} {
+			server, _ := newClinic(t)
+			server.Run("CREATE TABLE trips (id INT PRIMARY KEY, patient INT, drug INT);\n" +
+				"CREATE TABLE samples (id INT PRIMARY KEY, trip INT, donor INT, CONSTRAINT by_trip FOREIGN KEY (trip) REFERENCES trips (id))")
+			other := scopetest.NewServer(t, "other")
+			other.Pull(server.Node)
+			server.Run(additions[first] + ";\nALTER TABLE trips ADD FOREIGN KEY (drug) REFERENCES drugs (id)")
+			expected := "full_only until mesh_set_scope_table names one"
+			if !isConcurrent {
+				other.Pull(server.Node)
+				expected = "owned by " + ownerKey
+			}
+			other.Run(additions[1-first])
+			server.Pull(other.Node)
+			assert.Contains(t, describeRule(t, server, "samples"), expected, "first=%d isConcurrent=%v", first, isConcurrent)
+		}
+	}
+}
+
 func TestRulePassesOnlyToSuccessor(t *testing.T) {
 	const (
 		renameDrugs = "SET foreign_key_checks = 0;\nRENAME TABLE drugs TO old_drugs;\n"
@@ -243,4 +265,31 @@ INSERT INTO visits VALUES (21, 2, 1, 'fever')`)
 	laptop.Sync(server)
 	requireNoSecret(t, laptop)
 	assert.Equal(t, []string{"Ada", "Eve", "cough", "fever", "latex"}, laptop.Run(listNotes))
+}
+
+func TestReusedKeyBringsNoChildThatWasWrittenWithoutConstraint(t *testing.T) {
+	const insertOwnVisit = ";\nINSERT INTO visits VALUES (23, 2, 1, 'fever')"
+	const reuseKey = "DELETE FROM patients WHERE id = 2;\nINSERT INTO patients VALUES (2, 1, NULL, 'Eve')" + insertOwnVisit
+	for _, script := range []string{
+		reuseKey,
+		reuseKey + ";\nUPDATE patients SET clinic = 1, chart = 'N2', name = 'Eva' WHERE id = 2",
+		reuseKey + ";\nREPLACE INTO patients VALUES (2, 1, 'N2', 'Eva')",
+		"INSERT INTO visits VALUES (23, 1, 1, 'fever');\nREPLACE INTO patients VALUES (1, 1, 'N1', 'Ida');\nREPLACE INTO patients VALUES (1, 1, 'N1', 'Ada')",
+		"UPDATE patients SET id = 8 WHERE id = 2;\nINSERT INTO patients VALUES (2, 1, NULL, 'Eve')" + insertOwnVisit + ";\nUPDATE patients SET id = 9 WHERE id = 8",
+		"UPDATE patients SET id = 8 WHERE id = 2;\nINSERT INTO patients VALUES (2, 1, NULL, 'Eve')" + insertOwnVisit,
+		"INSERT INTO patients VALUES (3, 1, NULL, 'Eve');\nDELETE FROM patients WHERE id = 2;\nUPDATE patients SET id = 2 WHERE id = 3" + insertOwnVisit,
+		"INSERT INTO visits VALUES (23, 9, 1, 'fever');\nINSERT INTO patients VALUES (9, 1, NULL, 'Eve')",
+		"INSERT INTO patients VALUES (3, 1, NULL, 'Eve');\nINSERT INTO visits VALUES (23, 9, 1, 'fever');\nUPDATE patients SET id = 9 WHERE id = 3",
+	} {
+		t.Run(script, func(t *testing.T) {
+			server, laptop := newClinic(t)
+			server.Run("ALTER TABLE visits DROP FOREIGN KEY visit_patient;\nDELETE FROM visits WHERE id = 20;\nINSERT INTO visits VALUES (22, 2, 1, 'secret note')")
+			laptop.Sync(server)
+			server.Run(script)
+			laptop.Sync(server)
+			requireNoSecret(t, laptop)
+			assert.Equal(t, []string{"fever"}, laptop.Run("SELECT note FROM visits WHERE id > 20"))
+			laptop.RequireScopeOf(server)
+		})
+	}
 }
