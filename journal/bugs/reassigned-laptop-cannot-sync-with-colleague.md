@@ -16,5 +16,8 @@ so a later base has all those of an earlier one. A former scope contributes only
 **Open.** A node that joins the former scope after the move can reach the moved laptop through a server that lacks the move. The first fix remains for that, and depends on the order of downloads: `late_member_of_former_scope_blocks_colleague.py`.
 A complete fix would compare only the tails, but a tail's parents can be such nodes' commits.
 
+The laptops tester, a model, found a regression of the second fix: a base of format 4 lacks a former member that a later download of the same commits has, and neither replaces the other
+(`upgrade_after_reassignment_blocks_sync_of_other_laptops.py`). A download after any further commit ends that. The fix stays, since the earlier fault needed no upgrade. There was no time to make a base replace one with equal commits.
+
 **Tests.** `TestScopeGetsTheNodesThatAReassignedMemberHolds`, `reassigned_laptop_cannot_sync_with_colleague.py`, `reassigned_laptop_refuses_earlier_colleague.py`,
 `reassignment_blocks_sync_of_other_laptops.py`, `reassignment_and_restart_block_sync_of_other_laptops.py`.

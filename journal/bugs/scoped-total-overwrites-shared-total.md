@@ -49,14 +49,30 @@ It costs two refusals, if a trigger writes a shared table: of an insert whose ke
 | A `SELECT ... INTO` without a row left a default. | It counts as a cursor's end. After the lookup of a unique key, also in a subquery, only the variables' values are marked. |
 | `ROW_COUNT()` after a joined `UPDATE` or `DELETE` of a private table | It is traced as after an insert. |
 
+**Seventh fix.** The laptops tester, a model, found three more routes, and six refusals of daily work that the last two fixes had added.
+
+| Find | Fix |
+|---|---|
+| A joined `DELETE` from a temporary table, an upsert into one, or a missed key's variable stored there | Each counts as a stored total. |
+| A `SELECT ... INTO` by owner or key missed through another index, and refused an audited write. | It counts as the lookup of a key. |
+| A copy of one held owner's rows through another index counted as partial. | It gets the cursors' exemption. |
+| A missed search and an append to a node-local table disabled audited writes on the connection. | Only the search's variables carry its miss to a private table, and a plain insert does not read its target. |
+| So did a queue that is numbered by `MAX(position) + 1`. | An insert that reads its own target only adds to that copy. |
+| An `OUT` argument kept the mark of an earlier call. | An argument is read when it is evaluated, not when the `CALL` is planned. |
+| `WHILE EXISTS (SELECT 1 FROM work)` refused its first row. | That test is exact while the copy has a row. |
+
+Still refused since those fixes, if a trigger writes a shared table: a count of a copy whose owner comes from a subquery or join through another index, a row with a value from a missed key, and a loop with a bound on its count or a saved flag.
+There was no time for a joined `UPDATE` of a temporary table, which still marks only `ROW_COUNT()`, nor for those three routes through a node-local table.
+
 **Open.** `IF NOT EXISTS` on a unique key that only another scope has can guard a shared write (`test/knownbugs/testdata/open/scoped_totals`). Passing the mark through that condition would refuse a routine that looks up a chart number,
 inserts the new patient and a prescription, and lowers the stock. To the laptop, a new key and an outside one are the same. `TestWriteThatDependsOnlyOnTheScopeGivesFullNodesResult` has that routine.
 A loop that stops early in an ordered cursor can also write a shared table before it stops, since it is then a loop that may yet read all rows.
 
 **Not fixable either.** `SET total = 0` and then `total = total + 1` for each fetched row are the writes of a loop that restocks. A node-local table that another connection has filled is that node's own data:
-the same statement on a full node reads other rows, so it has no result to agree with.
+the same statement on a full node reads other rows, so it has no result to agree with. `local_copy_counted_by_next_connection_overwrites_shared_total.py` shows the effect.
 
 An `UPDATE` that changes no row because of a total is not refused; it commits nothing.
 
 **Test.** `TestWriteThatDependsOnOutsideRowsIsRefused`, `TestWriteThatDependsOnlyOnTheScopeGivesFullNodesResult`, `count_of_temporary_copy_overwrites_shared_total.py`, `cursor_count_reaches_shared_table_through_trigger.py`,
-`cursor_of_join_with_one_owner_overwrites_shared_total.py`, `first_row_of_ordered_cursor_overwrites_shared_maximum.py`, `select_into_of_outside_row_overwrites_shared_value.py`.
+`cursor_of_join_with_one_owner_overwrites_shared_total.py`, `first_row_of_ordered_cursor_overwrites_shared_maximum.py`, `select_into_of_outside_row_overwrites_shared_value.py`,
+`staged_*.py`, `missed_key_reaches_shared_table_through_temporary_table.py`, and the scripts that import `audited_prescriptions`.

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/plan"
 
 	"meshdb/internal/model/commit"
 	"meshdb/internal/model/schema"
@@ -75,15 +76,63 @@ func (t *Transaction) selectsCopyByOwner(ctx *sql.Context, fixed []fixedColumn, 
 	return isPerOwner, nil
 }
 
-// addIncompleteCopyScan is addIncompleteScan for a partial copy of original. A total of several owners also applies to the statement's triggers.
-// The result for one owner or key applies only to the variables that receive it.
-func (t *Transaction) addIncompleteCopyScan(original *schema.Table, test absenceTest) {
+// addIncompleteCopyScan is addIncompleteScan for scanned, a partial copy. A total of several owners also applies to the statement's triggers.
+// The result for one owner or key applies only to the variables that receive it. An insert that reads its own target, as to number a queue,
+// only adds to that partial copy.
+func (t *Transaction) addIncompleteCopyScan(scanned *table, test absenceTest) {
+	original := t.findCopiedTable(scanned)
 	reads, unknown := &t.Statement.scopeReads, unknownResults{forSharedTables: original}
 	if reads.unknown.add(unknown); !test.ignoresOwner {
 		if t.canAssignResult() {
 			t.scopeReads.inputs.absentKey = original
 		}
+	} else if filled := reads.filledTable; filled != nil && !t.canAssignResult() &&
+		getPrivateTableKey(filled.branchName, filled.definition) == getPrivateTableKey(scanned.branchName, scanned.definition) {
+		return
 	} else if reads.lasting.add(unknown); test.totalsOwners || t.canAssignResult() {
 		t.scopeReads.inStatement.add(unknown)
+	}
+}
+
+// usesPrivateTableOnlyAsTarget reports whether root is an insert that updates no row, and whose source reads no temporary or node-local table.
+func (t assignmentTracer) usesPrivateTableOnlyAsTarget(root sql.Node) bool {
+	for len(root.Children()) > 0 {
+		if insert, isInsert := root.(*plan.InsertInto); isInsert {
+			return !insert.OnDupExprs.HasUpdates() && !t.hasPrivateTable(insert.Source)
+		}
+		root = root.Children()[0]
+	}
+	return false
+}
+
+// isolatedQuery is operator.IsolatedQuery, the root of a subquery's plan.
+type isolatedQuery interface {
+	sql.Node
+	AddColumn(reference sql.Expression) sql.Expression
+}
+
+// findsAnyRowOfCopy reports whether query has LIMIT 1 and no condition, like the plan of a plain EXISTS, and reads a partial copy that has a row.
+// A full node can then find the same row.
+func (t *Transaction) findsAnyRowOfCopy(ctx *sql.Context, query sql.Node) bool {
+	tables := assignmentTracer{ctx: ctx}.listTables(query)
+	if len(tables) != 1 || t.findCopiedTable(tables[0]) == nil {
+		return false
+	}
+	for isLimitedToOne := false; ; {
+		switch node := query.(type) {
+		case *plan.Limit:
+			query, isLimitedToOne = node.Child, node.Limit.String() == "1"
+		case *plan.Project, *plan.TableAlias, isolatedQuery:
+			query = node.Children()[0]
+		case *plan.ResolvedTable:
+			opened, err := t.open(ctx, tables[0].branchName)
+			if err != nil { // the scan reports it
+				return false
+			}
+			hasRow, err := (&Scan{table: tables[0], index: tables[0].definition.Primary, source: opened}).hasEntry(keyRange{})
+			return isLimitedToOne && hasRow && err == nil
+		default:
+			return false
+		}
 	}
 }

@@ -25,6 +25,8 @@ type cursorReads struct {
 	// inCursorTotal is the table of the last PartialCursor.RecordTotal, and routineDepth the ProcedureDepth of that routine's statements.
 	inCursorTotal *schema.Table
 	routineDepth  int
+	// isOnlyMissedQuery is true if only TraceAssignedQuery has set inCursorTotal. A private table then gets a total only from that query's variables.
+	isOnlyMissedQuery bool
 	// openCursors lists those of all running routines.
 	openCursors []*PartialCursor
 	routineVariableReads
@@ -80,43 +82,54 @@ func (c *PartialCursor) RecordClose(ctx *sql.Context) {
 // RecordTotal must accompany each assignment of a computed value by the routine that has c open.
 func (c *PartialCursor) RecordTotal(ctx *sql.Context) {
 	t := getTransaction(ctx)
+	t.scopeReads.isOnlyMissedQuery = false
 	t.scopeReads.inCursorTotal, t.scopeReads.routineDepth = c.table, max(t.scopeReads.routineDepth, t.ProcedureDepth+1)
 }
 
 // getUnknownInputs returns inStatement with inCursorTotal. The latter does not apply in a trigger that the routine's statement has fired,
 // which gets only the variables that this statement reads.
 func (t *Transaction) getUnknownInputs() unknownResults {
-	unknown := t.getInputTotals()
+	unknown := t.getInputTotals(true)
 	unknown.add(unknownResults{forSharedTables: t.scopeReads.inputs.absentKey})
 	return unknown
 }
 
 // getInputTotals is getUnknownInputs without routineInputs.absentKey.
-func (t *Transaction) getInputTotals() unknownResults {
+func (t *Transaction) getInputTotals(includesCursorTotal bool) unknownResults {
 	unknown := t.scopeReads.inStatement
 	unknown.add(unknownResults{forSharedTables: t.scopeReads.inputs.total})
-	if !t.Statement.IsNested || t.ProcedureDepth <= t.scopeReads.routineDepth {
+	if includesCursorTotal && (!t.Statement.IsNested || t.ProcedureDepth <= t.scopeReads.routineDepth) {
 		unknown.add(unknownResults{forSharedTables: t.scopeReads.inCursorTotal})
 	}
 	return unknown
 }
 
-// isInCursorForHeldOwner reports whether the running statement is a cursor's query that gives an owner key constant values, none of which is outside.
-// As for an aggregate that a variable receives, the choice of an index then does not matter.
-func (s *Scan) isInCursorForHeldOwner(ctx *sql.Context) bool {
+// findOwnerConfinement examines the query of a cursor, of SELECT ... INTO or of a copy, for which the choice of an index must not matter.
+// isConfined is true if it selects the rows of each partial table by owner or unique key, and names no parent that the node lacks.
+// isHeld is true if it also gives an owner key constant values.
+func (s *Scan) findOwnerConfinement(ctx *sql.Context) (isConfined, isHeld bool) {
 	t, root := s.transaction, s.transaction.Statement.scopeReads.root
-	if root == nil || t.ProcedureDepth == 0 || t.scopeReads.queryDepth != t.ProcedureDepth {
-		return false
+	if insert := t.Statement.scopeReads.fillingInsert; insert != nil {
+		root = insert.Source
+	} else if root == nil || t.ProcedureDepth == 0 || t.scopeReads.queryDepth != t.ProcedureDepth {
+		return false, false
 	}
-	fixed := listFixedColumns(ctx, root)
-	return t.confinesAllTables(ctx, s.source.GetView(), root, fixed) && slices.ContainsFunc(assignmentTracer{ctx: ctx}.listTables(root), func(read *table) bool {
+	fixed := slices.DeleteFunc(listFixedColumns(ctx, root), func(column fixedColumn) bool { return column.operands == nil }) // a group selects no rows
+	fixed = append(fixed, listColumnsFixedBySubquery(ctx, root)...)
+	if !t.confinesAllTables(ctx, s.source.GetView(), root, fixed) {
+		return false, false
+	}
+	isConfined = true
+	for _, read := range (assignmentTracer{ctx: ctx}).listTables(root) {
 		held, rule, err := t.provider.findScopeRule(s.source.GetView(), read.definition)
 		if err != nil || rule == nil || rule.Positions == nil {
-			return false
+			continue
 		}
 		_, namesOwner := findOwnerSelection(fixed, held, rule)
-		return namesOwner && !slices.ContainsFunc(fixed, func(column fixedColumn) bool { return s.namesAbsentParent(ctx, held, rule, column) })
-	})
+		isAbsent := slices.ContainsFunc(fixed, func(column fixedColumn) bool { return s.namesAbsentParent(ctx, held, rule, column) })
+		isConfined, isHeld = isConfined && !isAbsent, isHeld || namesOwner && !isAbsent
+	}
+	return isConfined, isHeld
 }
 
 // namesAbsentParent reports whether column is the whole owner key of rule, and a literal or variable of its operands is a parent that the node lacks.

@@ -120,11 +120,14 @@ func (t *Transaction) PublishPartialCount() {
 // recordCountedScan follows the opening of a scan. A row count omits outside rows unless the scan is for owners or unique keys that the node has.
 func (s *Scan) recordCountedScan(ctx *sql.Context) error {
 	t, reads := s.transaction, &s.transaction.Statement.scopeReads
-	if !t.Statement.IsQuery && reads.filledTable == nil && !reads.mayChangePrivateTable || reads.partiallyCounted != nil {
+	if !t.Statement.IsQuery && reads.filledTable == nil && !reads.mayChangePrivateTable || reads.partiallyCounted != nil && !reads.stagesTotal {
 		return nil
 	}
 	counted, err := s.findPartiallyCountedTable(ctx)
-	if reads.partiallyCounted = counted; counted != nil && reads.filledTable != nil {
+	if reads.stagesTotal && t.findCopiedTable(s.table) == nil {
+		t.scopeReads.inPrivateTables = cmp.Or(t.scopeReads.inPrivateTables, counted)
+	}
+	if reads.partiallyCounted = cmp.Or(reads.partiallyCounted, counted); counted != nil && reads.filledTable != nil {
 		t.scopeReads.recordPartialCopy(getPrivateTableKey(reads.filledTable.branchName, reads.filledTable.definition), counted)
 	}
 	if into, isInto := reads.root.(*plan.Into); isInto && counted != nil {
@@ -162,9 +165,12 @@ func (s *Scan) findPartiallyCountedTable(ctx *sql.Context) (*schema.Table, error
 		if err != nil {
 			return nil, err
 		}
-		isComplete := coverage == coverageComplete || coverage == coverageAnyOwner && s.isInCursorForHeldOwner(ctx)
+		isByKey, isComplete := coverage == coverageAbsentKey, coverage == coverageComplete
+		if coverage == coverageAnyOwner {
+			isByKey, isComplete = s.findOwnerConfinement(ctx)
+		}
 		if !isComplete || s.source.GetView().HasTailOfFormerScope() {
-			s.transaction.Statement.scopeReads.isCountedByKey = coverage == coverageAbsentKey
+			s.transaction.Statement.scopeReads.isCountedByKey = isByKey && !s.source.GetView().HasTailOfFormerScope() || coverage == coverageAbsentKey
 			return s.table.definition, nil
 		}
 	}

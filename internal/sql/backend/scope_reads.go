@@ -48,11 +48,15 @@ type statementScopeReads struct {
 	assignsInsertID bool
 	// filledTable is the target of an insert into a temporary or node-local table.
 	filledTable *table
+	// fillingInsert is that insert.
+	fillingInsert *plan.InsertInto
 	// mayChangePrivateTable is true for an UPDATE or DELETE with such a table, until it writes a replicated row.
 	mayChangePrivateTable bool
+	// stagesTotal is true for a DELETE from a temporary table or an upsert into one, whose remaining rows then depend on all rows that it has read.
+	stagesTotal bool
 	// partiallyCounted is a table whose outside rows can be missing from the statement's row count.
 	partiallyCounted *schema.Table
-	// isCountedByKey is true if that table's scan was for a unique key, or for an owner in a partial copy.
+	// isCountedByKey is true if that table's scan was for a unique key, for an owner in a partial copy, or for either through another index.
 	isCountedByKey bool
 	tests          map[commit.TableID]absenceTest
 	// incompleteTables lists those of tests that had a scan which a full node can answer with more rows.
@@ -76,7 +80,7 @@ type sessionScopeReads struct {
 	isCall bool
 	// inVariables is keyed by the lowercase name of a user variable.
 	inVariables map[string]userVariableOrigin
-	// replacedNames has the variables that the running SET only assigns.
+	// replacedNames has the variables that the running SET only assigns, or that the CALL being planned only passes.
 	replacedNames []string
 	// inPrivateTables is unknownResults.forSharedTables for all temporary and node-local tables.
 	inPrivateTables *schema.Table
@@ -107,17 +111,45 @@ func (t *Transaction) IgnoreReplacedVariables(set *sqlparser.Set, submitted sqlp
 	if len(t.scopeReads.inVariables) == 0 {
 		return
 	}
-	text := strings.ToLower(sqlparser.String(set))
+	var names []string
+	for _, assignment := range set.Exprs {
+		if assignment.Scope == sqlparser.SetScope_User {
+			names = append(names, assignment.Name.Name.Lowered())
+		}
+	}
+	t.ignoreSingleMentions(names, set, submitted)
+}
+
+// ignoreSingleMentions adds each of names that occurs once in tree and submitted to replacedNames.
+func (t *Transaction) ignoreSingleMentions(names []string, tree, submitted sqlparser.Statement) {
+	text := strings.ToLower(sqlparser.String(tree))
 	if execute, isPrepared := submitted.(*sqlparser.Execute); isPrepared {
 		text += strings.ToLower(strings.Join(execute.VarList, " "))
 	}
-	for _, assignment := range set.Exprs {
-		name := strings.TrimPrefix(assignment.Name.Name.Lowered(), "@")
-		if mentions := regexp.MustCompile("@`?"+regexp.QuoteMeta(name)+`\b`).FindAllString(text, 2); assignment.Scope == sqlparser.SetScope_User && len(mentions) == 1 {
+	for _, name := range names {
+		name = strings.TrimPrefix(name, "@")
+		if mentions := regexp.MustCompile("@`?"+regexp.QuoteMeta(name)+`\b`).FindAllString(text, 2); len(mentions) == 1 {
 			t.scopeReads.replacedNames = append(t.scopeReads.replacedNames, name)
 		}
 	}
 }
+
+// IgnoreArgumentVariables precedes the planning of call, which looks up even the variable of an OUT parameter. It lasts until TraceArgumentVariables.
+func (t *Transaction) IgnoreArgumentVariables(call *sqlparser.Call, submitted sqlparser.Statement) {
+	if len(t.scopeReads.inVariables) == 0 {
+		return
+	}
+	var names []string
+	for _, argument := range call.Params {
+		if column, isName := argument.(*sqlparser.ColName); isName && strings.HasPrefix(column.Name.String(), "@") {
+			names = append(names, column.Name.Lowered())
+		}
+	}
+	t.ignoreSingleMentions(names, call, submitted)
+}
+
+// TraceArgumentVariables precedes the evaluation of a procedure's arguments.
+func TraceArgumentVariables(ctx *sql.Context) { getTransaction(ctx).scopeReads.replacedNames = nil }
 
 // RecordVariableRead must accompany each read of a user variable, also while a statement is planned.
 func (t *Transaction) RecordVariableRead(name string) {
@@ -130,7 +162,7 @@ func (t *Transaction) RecordVariableRead(name string) {
 
 // RecordVariableWrite must accompany each assignment of a user variable.
 func (t *Transaction) RecordVariableWrite(name string) {
-	t.scopeReads.setVariableOrigin(name, userVariableOrigin{t.getInputTotals(), t.scopeReads.inputs.absentKey})
+	t.scopeReads.setVariableOrigin(name, userVariableOrigin{t.getInputTotals(true), t.scopeReads.inputs.absentKey})
 }
 
 // RecordUnassignedVariable is RecordVariableWrite for a target of TraceAssignedQuery.
@@ -173,7 +205,7 @@ func TraceScopeReads(ctx *sql.Context, node sql.Node) error {
 	if t.Statement.IsQuery && !t.canAssignResult() {
 		return nil
 	}
-	if t.scopeReads.inPrivateTables != nil && tracer.hasPrivateTable(node) {
+	if t.scopeReads.inPrivateTables != nil && tracer.hasPrivateTable(node) && !tracer.usesPrivateTableOnlyAsTarget(reads.root) {
 		t.scopeReads.inStatement.add(unknownResults{forSharedTables: t.scopeReads.inPrivateTables})
 	}
 	var err error
@@ -192,11 +224,17 @@ func TraceScopeReads(ctx *sql.Context, node sql.Node) error {
 	switch node := node.(type) {
 	case *plan.InsertInto:
 		if tracer.hasPrivateTable(node.Destination) {
-			reads.filledTable = tracer.listTables(node.Destination)[0]
+			reads.filledTable, reads.fillingInsert = tracer.listTables(node.Destination)[0], node
+			reads.stagesTotal = reads.filledTable.IsTemporary() && node.OnDupExprs.HasUpdates()
 		}
 		addLimitTest(node.Source)
 	case *plan.Update, *plan.DeleteFrom:
 		reads.mayChangePrivateTable = tracer.hasPrivateTable(node)
+		if deletion, isDeletion := node.(*plan.DeleteFrom); isDeletion {
+			reads.stagesTotal = !slices.ContainsFunc(deletion.GetDeleteTargets(), func(target sql.Node) bool {
+				return !slices.ContainsFunc(tracer.listTables(target), (*table).IsTemporary)
+			})
+		}
 	case *plan.SubqueryAlias:
 		addLimitTest(node.Child)
 	case *plan.GroupBy, *plan.Window:
@@ -205,7 +243,7 @@ func TraceScopeReads(ctx *sql.Context, node sql.Node) error {
 		addTest(node, true)
 		for _, counted := range tracer.listTables(node) {
 			if test, isTested := reads.tests[counted.definition.ID]; t.findCopiedTable(counted) != nil {
-				t.addIncompleteCopyScan(t.findCopiedTable(counted), test)
+				t.addIncompleteCopyScan(counted, test)
 			} else if isTested {
 				t.addIncompleteScan(counted.definition, test)
 			}
@@ -227,7 +265,9 @@ func TraceScopeReads(ctx *sql.Context, node sql.Node) error {
 			for _, operand := range holder.Expressions() {
 				tracer.containsExpression(operand, func(inspected sql.Expression) bool {
 					if subquery, isSubquery := inspected.(*plan.Subquery); isSubquery {
-						addTest(subquery.Query, false)
+						if !t.Statement.IsQuery || !t.findsAnyRowOfCopy(ctx, subquery.Query) {
+							addTest(subquery.Query, false)
+						}
 						addLimitTest(subquery.Query)
 					}
 					return false
@@ -311,7 +351,7 @@ func (s *Scan) recordScopeRead() error {
 	if !isTested {
 		return nil
 	} else if original, err := s.findIncompleteCopy(); original != nil {
-		s.transaction.addIncompleteCopyScan(original, test)
+		s.transaction.addIncompleteCopyScan(s.table, test)
 		return err
 	}
 	held, rule, err := s.transaction.provider.findScopeRule(s.source.GetView(), table)
@@ -430,7 +470,10 @@ func (w rowWriter) checkScopeReads(table *schema.Table, before []value.Value) er
 	}
 	reads, session := &t.Statement.scopeReads, &t.scopeReads
 	if table.IsLocal || isTemporary(w.source.branchName) {
-		session.inPrivateTables = cmp.Or(session.inPrivateTables, reads.lasting.forSharedTables, t.getInputTotals().forSharedTables)
+		session.inPrivateTables = cmp.Or(session.inPrivateTables, reads.lasting.forSharedTables, t.getInputTotals(!session.isOnlyMissedQuery).forSharedTables)
+		if isTemporary(w.source.branchName) {
+			session.inPrivateTables = cmp.Or(session.inPrivateTables, session.inputs.absentKey)
+		}
 		if before == nil && len(session.openCursors) > 0 {
 			session.recordPartialCopy(getPrivateTableKey(w.source.branchName, table), session.openCursors[0].table)
 		}

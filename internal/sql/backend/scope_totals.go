@@ -11,6 +11,7 @@ import (
 
 	"meshdb/internal/model/schema"
 	"meshdb/internal/model/scope"
+	"meshdb/internal/model/typing"
 	"meshdb/internal/model/value"
 	"meshdb/internal/storage/store"
 )
@@ -93,6 +94,31 @@ func listFixedColumns(ctx *sql.Context, query sql.Node) (fixed []fixedColumn) {
 		addColumn(grouped, nil)
 	}
 	visitEqualities(ctx, query, addColumn)
+	return fixed
+}
+
+// listColumnsFixedBySubquery returns the columns that a filter of query requires to equal an uncorrelated subquery, which the planner has hidden.
+func listColumnsFixedBySubquery(ctx *sql.Context, query sql.Node) (fixed []fixedColumn) {
+	sources := listQuerySources(ctx, query)
+	transform.InspectWithOpaque(ctx, query, func(_ *sql.Context, node sql.Node) bool {
+		filter, isFilter := node.(*plan.Filter)
+		if !isFilter {
+			return true
+		}
+		for _, conjunct := range expression.SplitConjunction(ctx, filter.Expression) {
+			hidden, isHidden := conjunct.(*typing.OpaqueCondition)
+			if !isHidden {
+				continue
+			}
+			if equality, isEquality := hidden.Expression.(*expression.Equals); isEquality {
+				subquery, isSubquery := equality.Right().(*plan.Subquery)
+				if column, isColumn := sources.resolveField(ctx, equality.Left()); isColumn && isSubquery && subquery.Correlated().Empty() {
+					fixed = append(fixed, column)
+				}
+			}
+		}
+		return true
+	})
 	return fixed
 }
 
