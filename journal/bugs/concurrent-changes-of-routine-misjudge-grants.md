@@ -13,3 +13,6 @@ In the third case the replacement still stands without a conflict, as it would a
 **Cost.** One more replicated setting for each routine grant and granting node. It stays after a `REVOKE`, without effect, until the account is dropped.
 
 **Tests.** `TestGrantOfFunctionAfterConcurrentChanges`, and in `fixed`: `stale_grant_voids_grant_on_new_procedure.py`, `equal_replacement_of_function_voids_grant.py`, `replacement_of_function_undoes_concurrent_drop.py`.
+
+**Regression.** The statements tester, a model, found that the third rule also counted a drop that had been reverted, so the returned grant ended when the replacement arrived. `Catalog.isRestored` now follows the reverts.
+`TestRevertedDropOfFunctionKeepsGrantBesideConcurrentReplacement` and `fixed/reverted_drop_loses_grant_at_concurrent_replacement.py` show it.

@@ -70,12 +70,28 @@ func (c *Catalog) ListDroppedRoutines(databaseName string, kind ObjectKind, name
 
 // ListRevivedRoutines returns the routines that the present one with a name continues, although a concurrent change has removed them.
 func (c *Catalog) ListRevivedRoutines(databaseName string, kind ObjectKind, name string) (revived []ID) {
-	for _, drop := range c.listRoutineDrops(databaseName, kind, name) {
-		if drop.isRemoved && !drop.isDroppedWithDatabase && slices.Contains(drop.successorOrigins, c.GetRoutineOrigin(databaseName, kind, name)) {
+	drops := c.listRoutineDrops(databaseName, kind, name)
+	for _, drop := range drops {
+		if drop.isRemoved && !drop.isDroppedWithDatabase && slices.Contains(drop.successorOrigins, c.GetRoutineOrigin(databaseName, kind, name)) &&
+			!c.isRestored(drop, drops) {
 			revived = append(revived, drop.routine)
 		}
 	}
 	return revived
+}
+
+// isRestored reports whether a revert has created the routine of drop again, and none of drops has removed the last such creation.
+func (c *Catalog) isRestored(drop routineDrop, drops []routineDrop) (isRestored bool) {
+	for _, record := range c.records {
+		for _, change := range record.Changes {
+			if change.Kind == KindCreateObject && change.Replaces == drop.routine && change.NewObject.Origin == drop.origin &&
+				!slices.ContainsFunc(record.Changes, func(other Change) bool { return other.Kind == KindDropObject && other.Object == drop.routine }) {
+				drop.routine = change.NewObject.ID
+				isRestored = !slices.ContainsFunc(drops, func(later routineDrop) bool { return later.routine == drop.routine && later.isRemoved })
+			}
+		}
+	}
+	return isRestored
 }
 
 // routineDrop describes the changes of format 5 or later that have dropped a routine, alone or with its database.

@@ -205,6 +205,37 @@ func TestGrantOfFunctionAfterConcurrentChanges(t *testing.T) {
 	}
 }
 
+func TestRevertedDropOfFunctionKeepsGrantBesideConcurrentReplacement(t *testing.T) {
+	for revertCount := 1; revertCount <= 4; revertCount++ {
+		for _, isReplacementFirst := range []bool{false, true} {
+			t.Run(fmt.Sprint(revertCount, " ", isReplacementFirst), func(t *testing.T) {
+				node := newTestNode(t)
+				node.root.execute("CREATE TABLE t (id INT); CREATE USER ada; GRANT SELECT ON t TO ada; CREATE FUNCTION f() RETURNS INT RETURN 1; GRANT EXECUTE ON FUNCTION main.f TO ada")
+				peer, delay := node.newPeer(), strings.Repeat("INSERT INTO t VALUES (1); ", 16)
+				dropScript, replacementScript := "DROP FUNCTION f", "CREATE OR REPLACE FUNCTION f() RETURNS INT RETURN 2"
+				if isReplacementFirst {
+					peer.root.execute(replacementScript)
+					node.root.execute(delay + dropScript)
+				} else {
+					node.root.execute(dropScript)
+				}
+				for range revertCount {
+					node.root.execute("CALL mesh_revert('" + node.root.getLastCommit() + "')")
+				}
+				if !isReplacementFirst {
+					peer.root.execute(delay + replacementScript)
+				}
+				node.syncWith(peer)
+				if ada := node.openSession("ada", "main"); revertCount%2 == 0 {
+					ada.requireError("SELECT f()", 1370)
+				} else {
+					ada.requireRows("SELECT f()", node.root.execute("SELECT f()")...)
+				}
+			})
+		}
+	}
+}
+
 func TestReplacementAfterRevertOfDatabaseDropKeepsGrants(t *testing.T) {
 	node := newTestNode(t)
 	node.root.execute("CREATE DATABASE lab; CREATE FUNCTION lab.f() RETURNS INT RETURN 1; CREATE USER ada; GRANT EXECUTE ON FUNCTION lab.f TO ada; DROP DATABASE lab")
