@@ -38,7 +38,7 @@ for shared tables. Marking each read of a copy was rejected, since that refuses 
 
 The first version refused each prescription whose trigger missed a key in a node-local queue that the session had filled. The lookup of one owner or key in a copy now marks only the variables that receive it.
 
-It costs two refusals, if a trigger writes a shared table: of an insert whose key is a counter of a partial cursor's loop, and of a routine that loops over a partial copy by `MIN` or `EXISTS` instead of a cursor.
+It costs two refusals, if a trigger writes a shared table: of an insert whose key is a counter of a partial cursor's loop, and of a routine that loops over a partial copy by `MIN` instead of a cursor.
 
 **Sixth fix.** The operator tester, a model, found four more routes.
 
@@ -62,7 +62,17 @@ It costs two refusals, if a trigger writes a shared table: of an insert whose ke
 | `WHILE EXISTS (SELECT 1 FROM work)` refused its first row. | That test is exact while the copy has a row. |
 
 Still refused since those fixes, if a trigger writes a shared table: a count of a copy whose owner comes from a subquery or join through another index, a row with a value from a missed key, and a loop with a bound on its count or a saved flag.
-There was no time for a joined `UPDATE` of a temporary table, which still marks only `ROW_COUNT()`, nor for those three routes through a node-local table.
+`copy_by_subquery_refuses_audited_prescription.py` and `batch_limit_refuses_audited_prescription.py` show two of them.
+
+**Eighth fix.** The seventh left a joined `UPDATE` and node-local tables untraced, and one mark still covered all private tables of a session. These rules replace its exemptions, and pass its tests:
+
+- Each private table has its own origin, as a variable has. A write stores the statement's inputs, a scan reads them, and `TRUNCATE` or `DROP` of a temporary table clears them.
+- A total from a private table outlasts its statement only if a variable or condition can receive it.
+- An `UPDATE`, `DELETE` or upsert that reads partial rows marks its target. That refuses the reader's own shared writes, but not those of its triggers.
+- A routine's `EXISTS` over a partial copy counts like a cursor's end. It no longer refuses the shared write of a trigger in its branch.
+
+A first attempt took an owner that a subquery chooses for a constant, and accepted the miss of an outside patient. Of the tester's 253 probes, 8 still write another shared value than the server, and 13 did after the seventh fix.
+Two are the open routes below. There was no time for `ROW_COUNT()` after a miss, `LAST_INSERT_ID()` of a local copy, or four shapes that read a copy by one key or by a column named like a key.
 
 **Open.** `IF NOT EXISTS` on a unique key that only another scope has can guard a shared write (`test/knownbugs/testdata/open/scoped_totals`). Passing the mark through that condition would refuse a routine that looks up a chart number,
 inserts the new patient and a prescription, and lowers the stock. To the laptop, a new key and an outside one are the same. `TestWriteThatDependsOnlyOnTheScopeGivesFullNodesResult` has that routine.

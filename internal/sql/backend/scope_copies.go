@@ -1,6 +1,8 @@
 package backend
 
 import (
+	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -24,6 +26,87 @@ func getPrivateTableKey(branchName string, definition *schema.Table) privateTabl
 		return privateTableKey{branchName: branchName}
 	}
 	return privateTableKey{branchName, definition.ID}
+}
+
+// privateTableOrigin names the tables whose outside rows can have changed the values of a temporary or node-local table.
+type privateTableOrigin struct {
+	// total and absentKey are as in routineInputs.
+	total, absentKey *schema.Table
+	// partialUpdate is a table of which a part has selected the rows that an UPDATE, DELETE or upsert has changed. It does not apply to triggers.
+	partialUpdate *schema.Table
+}
+
+func (r *sessionScopeReads) addPrivateTableOrigin(key privateTableKey, added privateTableOrigin) {
+	if added == (privateTableOrigin{}) {
+		return
+	} else if r.inPrivateTables == nil {
+		r.inPrivateTables = map[privateTableKey]privateTableOrigin{}
+	}
+	origin := r.inPrivateTables[key]
+	r.inPrivateTables[key] = privateTableOrigin{cmp.Or(origin.total, added.total), cmp.Or(origin.absentKey, added.absentKey), cmp.Or(origin.partialUpdate, added.partialUpdate)}
+}
+
+// clearTemporaryTable must accompany the removal of all rows of the temporary table with branchName.
+func (r *sessionScopeReads) clearTemporaryTable(branchName string) {
+	delete(r.partialCopies, privateTableKey{branchName: branchName})
+	delete(r.inPrivateTables, privateTableKey{branchName: branchName})
+}
+
+// recordPrivateTableWrite gives the table with key the origin of the running statement's inputs. Outside a partial cursor's loop,
+// a routine's total reaches it only through the variables and conditions of that statement, as it reaches a trigger.
+func (t *Transaction) recordPrivateTableWrite(key privateTableKey, isInsert bool) {
+	session := &t.scopeReads
+	total := cmp.Or(t.Statement.scopeReads.lasting.forSharedTables, session.inStatement.forSharedTables, session.inputs.total)
+	if len(session.openCursors) > 0 {
+		if total = cmp.Or(total, t.getInputTotals().forSharedTables); isInsert {
+			session.recordPartialCopy(key, session.openCursors[0].table)
+		}
+	}
+	session.addPrivateTableOrigin(key, privateTableOrigin{total: total, absentKey: session.inputs.absentKey})
+}
+
+// recordPrivateTableRead adds the origin of read, if it has one, to the running statement's inputs.
+func (t *Transaction) recordPrivateTableRead(read *table) {
+	if origin, hasOrigin := t.scopeReads.inPrivateTables[getPrivateTableKey(read.branchName, read.definition)]; hasOrigin {
+		t.addPrivateTotal(origin.total)
+		t.scopeReads.inputs.absentKey = cmp.Or(t.scopeReads.inputs.absentKey, origin.absentKey)
+		t.Statement.scopeReads.unknown.add(unknownResults{forSharedTables: origin.partialUpdate})
+		if origin.partialUpdate != nil && t.canAssignResult() {
+			t.scopeReads.recordRoutineTotal(origin.partialUpdate, t.ProcedureDepth)
+		}
+	}
+}
+
+// listUpdatedPrivateTables returns the temporary and node-local tables whose existing rows node, an UPDATE or DELETE, changes.
+// It omits a partial copy, which a routine updates as a work list.
+func (t *Transaction) listUpdatedPrivateTables(ctx *sql.Context, node sql.Node) (updated []*table) {
+	var targets []sql.Node
+	if deletion, isDeletion := node.(*plan.DeleteFrom); isDeletion {
+		targets = deletion.GetDeleteTargets()
+	} else if join, isJoined := node.Children()[0].(*plan.UpdateJoin); isJoined {
+		targets = slices.Collect(maps.Values(join.UpdateTargets))
+	} else {
+		targets = node.Children()
+	}
+	for _, target := range targets {
+		for len(target.Children()) > 0 { // the subqueries of a filter are not targets
+			target = target.Children()[0]
+		}
+		if tracer := (assignmentTracer{ctx: ctx}); tracer.hasPrivateTable(target) && t.findCopiedTable(tracer.listTables(target)[0]) == nil {
+			updated = append(updated, tracer.listTables(target)[0])
+		}
+	}
+	return updated
+}
+
+// addPrivateTotal records that the running statement has read a total of original, which can be nil, from a temporary or node-local table.
+// It applies to that statement's triggers, and to later statements only if a variable or condition can receive it.
+func (t *Transaction) addPrivateTotal(original *schema.Table) {
+	if reads := &t.scopeReads; t.canAssignResult() {
+		reads.inStatement.add(unknownResults{forSharedTables: original})
+	} else {
+		reads.inputs.total = cmp.Or(reads.inputs.total, original)
+	}
 }
 
 // recordPartialCopy notes that the table with key has a part of the rows of original.
@@ -76,63 +159,18 @@ func (t *Transaction) selectsCopyByOwner(ctx *sql.Context, fixed []fixedColumn, 
 	return isPerOwner, nil
 }
 
-// addIncompleteCopyScan is addIncompleteScan for scanned, a partial copy. A total of several owners also applies to the statement's triggers.
-// The result for one owner or key applies only to the variables that receive it. An insert that reads its own target, as to number a queue,
-// only adds to that partial copy.
-func (t *Transaction) addIncompleteCopyScan(scanned *table, test absenceTest) {
-	original := t.findCopiedTable(scanned)
+// addIncompleteCopyScan is addIncompleteScan for a partial copy of original. A total of several owners also applies to the statement's triggers.
+// The result for one owner or key applies only to the variables that receive it. A routine's search of all owners also counts like a cursor's end.
+func (t *Transaction) addIncompleteCopyScan(original *schema.Table, test absenceTest) {
 	reads, unknown := &t.Statement.scopeReads, unknownResults{forSharedTables: original}
-	if reads.unknown.add(unknown); !test.ignoresOwner {
-		if t.canAssignResult() {
-			t.scopeReads.inputs.absentKey = original
-		}
-	} else if filled := reads.filledTable; filled != nil && !t.canAssignResult() &&
-		getPrivateTableKey(filled.branchName, filled.definition) == getPrivateTableKey(scanned.branchName, scanned.definition) {
-		return
-	} else if reads.lasting.add(unknown); test.totalsOwners || t.canAssignResult() {
-		t.scopeReads.inStatement.add(unknown)
+	if reads.unknown.add(unknown); test.ignoresOwner {
+		reads.lasting.add(unknown)
 	}
-}
-
-// usesPrivateTableOnlyAsTarget reports whether root is an insert that updates no row, and whose source reads no temporary or node-local table.
-func (t assignmentTracer) usesPrivateTableOnlyAsTarget(root sql.Node) bool {
-	for len(root.Children()) > 0 {
-		if insert, isInsert := root.(*plan.InsertInto); isInsert {
-			return !insert.OnDupExprs.HasUpdates() && !t.hasPrivateTable(insert.Source)
-		}
-		root = root.Children()[0]
-	}
-	return false
-}
-
-// isolatedQuery is operator.IsolatedQuery, the root of a subquery's plan.
-type isolatedQuery interface {
-	sql.Node
-	AddColumn(reference sql.Expression) sql.Expression
-}
-
-// findsAnyRowOfCopy reports whether query has LIMIT 1 and no condition, like the plan of a plain EXISTS, and reads a partial copy that has a row.
-// A full node can then find the same row.
-func (t *Transaction) findsAnyRowOfCopy(ctx *sql.Context, query sql.Node) bool {
-	tables := assignmentTracer{ctx: ctx}.listTables(query)
-	if len(tables) != 1 || t.findCopiedTable(tables[0]) == nil {
-		return false
-	}
-	for isLimitedToOne := false; ; {
-		switch node := query.(type) {
-		case *plan.Limit:
-			query, isLimitedToOne = node.Child, node.Limit.String() == "1"
-		case *plan.Project, *plan.TableAlias, isolatedQuery:
-			query = node.Children()[0]
-		case *plan.ResolvedTable:
-			opened, err := t.open(ctx, tables[0].branchName)
-			if err != nil { // the scan reports it
-				return false
-			}
-			hasRow, err := (&Scan{table: tables[0], index: tables[0].definition.Primary, source: opened}).hasEntry(keyRange{})
-			return isLimitedToOne && hasRow && err == nil
-		default:
-			return false
+	if test.totalsOwners {
+		t.addPrivateTotal(original)
+	} else if t.canAssignResult() {
+		if t.scopeReads.inputs.absentKey = original; test.ignoresOwner {
+			t.scopeReads.recordRoutineTotal(original, t.ProcedureDepth)
 		}
 	}
 }

@@ -25,8 +25,6 @@ type cursorReads struct {
 	// inCursorTotal is the table of the last PartialCursor.RecordTotal, and routineDepth the ProcedureDepth of that routine's statements.
 	inCursorTotal *schema.Table
 	routineDepth  int
-	// isOnlyMissedQuery is true if only TraceAssignedQuery has set inCursorTotal. A private table then gets a total only from that query's variables.
-	isOnlyMissedQuery bool
 	// openCursors lists those of all running routines.
 	openCursors []*PartialCursor
 	routineVariableReads
@@ -82,54 +80,56 @@ func (c *PartialCursor) RecordClose(ctx *sql.Context) {
 // RecordTotal must accompany each assignment of a computed value by the routine that has c open.
 func (c *PartialCursor) RecordTotal(ctx *sql.Context) {
 	t := getTransaction(ctx)
-	t.scopeReads.isOnlyMissedQuery = false
-	t.scopeReads.inCursorTotal, t.scopeReads.routineDepth = c.table, max(t.scopeReads.routineDepth, t.ProcedureDepth+1)
+	t.scopeReads.recordRoutineTotal(c.table, t.ProcedureDepth+1)
+}
+
+func (r *cursorReads) recordRoutineTotal(table *schema.Table, routineDepth int) {
+	r.inCursorTotal, r.routineDepth = table, max(r.routineDepth, routineDepth)
 }
 
 // getUnknownInputs returns inStatement with inCursorTotal. The latter does not apply in a trigger that the routine's statement has fired,
 // which gets only the variables that this statement reads.
 func (t *Transaction) getUnknownInputs() unknownResults {
-	unknown := t.getInputTotals(true)
+	unknown := t.getInputTotals()
 	unknown.add(unknownResults{forSharedTables: t.scopeReads.inputs.absentKey})
 	return unknown
 }
 
 // getInputTotals is getUnknownInputs without routineInputs.absentKey.
-func (t *Transaction) getInputTotals(includesCursorTotal bool) unknownResults {
+func (t *Transaction) getInputTotals() unknownResults {
 	unknown := t.scopeReads.inStatement
 	unknown.add(unknownResults{forSharedTables: t.scopeReads.inputs.total})
-	if includesCursorTotal && (!t.Statement.IsNested || t.ProcedureDepth <= t.scopeReads.routineDepth) {
+	if !t.Statement.IsNested || t.ProcedureDepth <= t.scopeReads.routineDepth {
 		unknown.add(unknownResults{forSharedTables: t.scopeReads.inCursorTotal})
 	}
 	return unknown
 }
 
-// findOwnerConfinement examines the query of a cursor, of SELECT ... INTO or of a copy, for which the choice of an index must not matter.
-// isConfined is true if it selects the rows of each partial table by owner or unique key, and names no parent that the node lacks.
-// isHeld is true if it also gives an owner key constant values.
-func (s *Scan) findOwnerConfinement(ctx *sql.Context) (isConfined, isHeld bool) {
-	t, root := s.transaction, s.transaction.Statement.scopeReads.root
-	if insert := t.Statement.scopeReads.fillingInsert; insert != nil {
-		root = insert.Source
-	} else if root == nil || t.ProcedureDepth == 0 || t.scopeReads.queryDepth != t.ProcedureDepth {
+// findOwnerConfinement describes the running statement if that is the query of a cursor, an INTO or a copy, so that the choice of an index does not matter.
+// isConfined is true if it reads each partial table for chosen owners or unique keys, and names no outside owner. namesOwner is true if it also gives an owner key constant values.
+func (s *Scan) findOwnerConfinement(ctx *sql.Context) (isConfined, namesOwner bool) {
+	t, query := s.transaction, s.transaction.Statement.scopeReads.filledSource
+	if query == nil && t.ProcedureDepth > 0 && t.scopeReads.queryDepth == t.ProcedureDepth {
+		query = t.Statement.scopeReads.root
+	}
+	if query == nil {
 		return false, false
 	}
-	fixed := slices.DeleteFunc(listFixedColumns(ctx, root), func(column fixedColumn) bool { return column.operands == nil }) // a group selects no rows
-	fixed = append(fixed, listColumnsFixedBySubquery(ctx, root)...)
-	if !t.confinesAllTables(ctx, s.source.GetView(), root, fixed) {
+	fixed := slices.DeleteFunc(listFixedColumns(ctx, query), func(column fixedColumn) bool { return column.operands == nil }) // a group selects no rows
+	if !t.confinesAllTables(ctx, s.source.GetView(), query, fixed) {
 		return false, false
 	}
-	isConfined = true
-	for _, read := range (assignmentTracer{ctx: ctx}).listTables(root) {
+	for _, read := range (assignmentTracer{ctx: ctx}).listTables(query) {
 		held, rule, err := t.provider.findScopeRule(s.source.GetView(), read.definition)
 		if err != nil || rule == nil || rule.Positions == nil {
 			continue
+		} else if slices.ContainsFunc(fixed, func(column fixedColumn) bool { return s.namesAbsentParent(ctx, held, rule, column) }) {
+			return false, false
 		}
-		_, namesOwner := findOwnerSelection(fixed, held, rule)
-		isAbsent := slices.ContainsFunc(fixed, func(column fixedColumn) bool { return s.namesAbsentParent(ctx, held, rule, column) })
-		isConfined, isHeld = isConfined && !isAbsent, isHeld || namesOwner && !isAbsent
+		_, hasConstantOwner := findOwnerSelection(fixed, held, rule)
+		namesOwner = namesOwner || hasConstantOwner
 	}
-	return isConfined, isHeld
+	return true, namesOwner
 }
 
 // namesAbsentParent reports whether column is the whole owner key of rule, and a literal or variable of its operands is a parent that the node lacks.

@@ -120,15 +120,15 @@ func (t *Transaction) PublishPartialCount() {
 // recordCountedScan follows the opening of a scan. A row count omits outside rows unless the scan is for owners or unique keys that the node has.
 func (s *Scan) recordCountedScan(ctx *sql.Context) error {
 	t, reads := s.transaction, &s.transaction.Statement.scopeReads
-	if !t.Statement.IsQuery && reads.filledTable == nil && !reads.mayChangePrivateTable || reads.partiallyCounted != nil && !reads.stagesTotal {
+	if !t.Statement.IsQuery && reads.filledTable == nil && !reads.mayChangePrivateTable || reads.partiallyCounted != nil {
 		return nil
 	}
 	counted, err := s.findPartiallyCountedTable(ctx)
-	if reads.stagesTotal && t.findCopiedTable(s.table) == nil {
-		t.scopeReads.inPrivateTables = cmp.Or(t.scopeReads.inPrivateTables, counted)
-	}
-	if reads.partiallyCounted = cmp.Or(reads.partiallyCounted, counted); counted != nil && reads.filledTable != nil {
+	if reads.partiallyCounted = counted; counted != nil && reads.filledTable != nil {
 		t.scopeReads.recordPartialCopy(getPrivateTableKey(reads.filledTable.branchName, reads.filledTable.definition), counted)
+	}
+	for _, updated := range reads.updatedTables {
+		t.scopeReads.addPrivateTableOrigin(getPrivateTableKey(updated.branchName, updated.definition), privateTableOrigin{partialUpdate: counted})
 	}
 	if into, isInto := reads.root.(*plan.Into); isInto && counted != nil {
 		t.recordUnassignedVariables(into, counted)

@@ -48,15 +48,15 @@ type statementScopeReads struct {
 	assignsInsertID bool
 	// filledTable is the target of an insert into a temporary or node-local table.
 	filledTable *table
-	// fillingInsert is that insert.
-	fillingInsert *plan.InsertInto
+	// filledSource is the query of that insert.
+	filledSource sql.Node
+	// updatedTables has the result of listUpdatedPrivateTables, or filledTable for an upsert.
+	updatedTables []*table
 	// mayChangePrivateTable is true for an UPDATE or DELETE with such a table, until it writes a replicated row.
 	mayChangePrivateTable bool
-	// stagesTotal is true for a DELETE from a temporary table or an upsert into one, whose remaining rows then depend on all rows that it has read.
-	stagesTotal bool
 	// partiallyCounted is a table whose outside rows can be missing from the statement's row count.
 	partiallyCounted *schema.Table
-	// isCountedByKey is true if that table's scan was for a unique key, for an owner in a partial copy, or for either through another index.
+	// isCountedByKey is true if that table's scan was for a unique key, for an owner in a partial copy, or in a query for chosen owners.
 	isCountedByKey bool
 	tests          map[commit.TableID]absenceTest
 	// incompleteTables lists those of tests that had a scan which a full node can answer with more rows.
@@ -80,10 +80,10 @@ type sessionScopeReads struct {
 	isCall bool
 	// inVariables is keyed by the lowercase name of a user variable.
 	inVariables map[string]userVariableOrigin
-	// replacedNames has the variables that the running SET only assigns, or that the CALL being planned only passes.
+	// replacedNames has the variables that the running SET only assigns, or that the CALL which is being planned only passes.
 	replacedNames []string
-	// inPrivateTables is unknownResults.forSharedTables for all temporary and node-local tables.
-	inPrivateTables *schema.Table
+	// inPrivateTables describes the values that the session has stored in each temporary or node-local table.
+	inPrivateTables map[privateTableKey]privateTableOrigin
 	// partialCopies has, for each partial copy, the table whose outside rows it lacks.
 	partialCopies map[privateTableKey]*schema.Table
 	queryInfoReads
@@ -106,50 +106,37 @@ func (t *Transaction) StartScopeReads(tree sqlparser.Statement) {
 	}
 }
 
-// IgnoreReplacedVariables precedes the planning of set, which looks up even the variables that it only assigns. submitted is set or its EXECUTE.
-func (t *Transaction) IgnoreReplacedVariables(set *sqlparser.Set, submitted sqlparser.Statement) {
+// IgnoreReplacedVariables precedes the planning of tree, a SET or CALL, which looks up even the variables that it only assigns. submitted is tree or its EXECUTE.
+// A procedure reads its IN and INOUT arguments again when it starts.
+func (t *Transaction) IgnoreReplacedVariables(tree, submitted sqlparser.Statement) {
 	if len(t.scopeReads.inVariables) == 0 {
 		return
 	}
-	var names []string
-	for _, assignment := range set.Exprs {
-		if assignment.Scope == sqlparser.SetScope_User {
-			names = append(names, assignment.Name.Name.Lowered())
-		}
-	}
-	t.ignoreSingleMentions(names, set, submitted)
-}
-
-// ignoreSingleMentions adds each of names that occurs once in tree and submitted to replacedNames.
-func (t *Transaction) ignoreSingleMentions(names []string, tree, submitted sqlparser.Statement) {
 	text := strings.ToLower(sqlparser.String(tree))
 	if execute, isPrepared := submitted.(*sqlparser.Execute); isPrepared {
 		text += strings.ToLower(strings.Join(execute.VarList, " "))
 	}
-	for _, name := range names {
-		name = strings.TrimPrefix(name, "@")
+	ignoreVariable := func(variable *sqlparser.ColName) {
+		name := strings.TrimPrefix(variable.Name.Lowered(), "@")
 		if mentions := regexp.MustCompile("@`?"+regexp.QuoteMeta(name)+`\b`).FindAllString(text, 2); len(mentions) == 1 {
 			t.scopeReads.replacedNames = append(t.scopeReads.replacedNames, name)
 		}
 	}
-}
-
-// IgnoreArgumentVariables precedes the planning of call, which looks up even the variable of an OUT parameter. It lasts until TraceArgumentVariables.
-func (t *Transaction) IgnoreArgumentVariables(call *sqlparser.Call, submitted sqlparser.Statement) {
-	if len(t.scopeReads.inVariables) == 0 {
-		return
-	}
-	var names []string
-	for _, argument := range call.Params {
-		if column, isName := argument.(*sqlparser.ColName); isName && strings.HasPrefix(column.Name.String(), "@") {
-			names = append(names, column.Name.Lowered())
+	switch tree := tree.(type) {
+	case *sqlparser.Set:
+		for _, assignment := range tree.Exprs {
+			if assignment.Scope == sqlparser.SetScope_User {
+				ignoreVariable(assignment.Name)
+			}
+		}
+	case *sqlparser.Call:
+		for _, argument := range tree.Params {
+			if variable, isName := argument.(*sqlparser.ColName); isName && strings.HasPrefix(variable.Name.String(), "@") {
+				ignoreVariable(variable)
+			}
 		}
 	}
-	t.ignoreSingleMentions(names, call, submitted)
 }
-
-// TraceArgumentVariables precedes the evaluation of a procedure's arguments.
-func TraceArgumentVariables(ctx *sql.Context) { getTransaction(ctx).scopeReads.replacedNames = nil }
 
 // RecordVariableRead must accompany each read of a user variable, also while a statement is planned.
 func (t *Transaction) RecordVariableRead(name string) {
@@ -162,7 +149,7 @@ func (t *Transaction) RecordVariableRead(name string) {
 
 // RecordVariableWrite must accompany each assignment of a user variable.
 func (t *Transaction) RecordVariableWrite(name string) {
-	t.scopeReads.setVariableOrigin(name, userVariableOrigin{t.getInputTotals(true), t.scopeReads.inputs.absentKey})
+	t.scopeReads.setVariableOrigin(name, userVariableOrigin{t.getInputTotals(), t.scopeReads.inputs.absentKey})
 }
 
 // RecordUnassignedVariable is RecordVariableWrite for a target of TraceAssignedQuery.
@@ -205,9 +192,6 @@ func TraceScopeReads(ctx *sql.Context, node sql.Node) error {
 	if t.Statement.IsQuery && !t.canAssignResult() {
 		return nil
 	}
-	if t.scopeReads.inPrivateTables != nil && tracer.hasPrivateTable(node) && !tracer.usesPrivateTableOnlyAsTarget(reads.root) {
-		t.scopeReads.inStatement.add(unknownResults{forSharedTables: t.scopeReads.inPrivateTables})
-	}
 	var err error
 	addTest := func(tested sql.Node, isAggregated bool) {
 		err = cmp.Or(err, t.addAbsenceTests(ctx, tested, isAggregated))
@@ -222,18 +206,20 @@ func TraceScopeReads(ctx *sql.Context, node sql.Node) error {
 		addLimitTest(node)
 	}
 	switch node := node.(type) {
+	case *plan.Call:
+		t.scopeReads.replacedNames = nil
 	case *plan.InsertInto:
 		if tracer.hasPrivateTable(node.Destination) {
-			reads.filledTable, reads.fillingInsert = tracer.listTables(node.Destination)[0], node
-			reads.stagesTotal = reads.filledTable.IsTemporary() && node.OnDupExprs.HasUpdates()
+			reads.filledTable, reads.filledSource = tracer.listTables(node.Destination)[0], node.Source
+			if node.OnDupExprs.HasUpdates() {
+				t.recordPrivateTableRead(reads.filledTable)
+				reads.updatedTables = []*table{reads.filledTable}
+			}
 		}
 		addLimitTest(node.Source)
 	case *plan.Update, *plan.DeleteFrom:
-		reads.mayChangePrivateTable = tracer.hasPrivateTable(node)
-		if deletion, isDeletion := node.(*plan.DeleteFrom); isDeletion {
-			reads.stagesTotal = !slices.ContainsFunc(deletion.GetDeleteTargets(), func(target sql.Node) bool {
-				return !slices.ContainsFunc(tracer.listTables(target), (*table).IsTemporary)
-			})
+		if reads.mayChangePrivateTable = tracer.hasPrivateTable(node); reads.mayChangePrivateTable {
+			reads.updatedTables = t.listUpdatedPrivateTables(ctx, node)
 		}
 	case *plan.SubqueryAlias:
 		addLimitTest(node.Child)
@@ -242,8 +228,9 @@ func TraceScopeReads(ctx *sql.Context, node sql.Node) error {
 	case *plan.TableCountLookup:
 		addTest(node, true)
 		for _, counted := range tracer.listTables(node) {
+			t.recordPrivateTableRead(counted)
 			if test, isTested := reads.tests[counted.definition.ID]; t.findCopiedTable(counted) != nil {
-				t.addIncompleteCopyScan(counted, test)
+				t.addIncompleteCopyScan(t.findCopiedTable(counted), test)
 			} else if isTested {
 				t.addIncompleteScan(counted.definition, test)
 			}
@@ -265,9 +252,7 @@ func TraceScopeReads(ctx *sql.Context, node sql.Node) error {
 			for _, operand := range holder.Expressions() {
 				tracer.containsExpression(operand, func(inspected sql.Expression) bool {
 					if subquery, isSubquery := inspected.(*plan.Subquery); isSubquery {
-						if !t.Statement.IsQuery || !t.findsAnyRowOfCopy(ctx, subquery.Query) {
-							addTest(subquery.Query, false)
-						}
+						addTest(subquery.Query, false)
 						addLimitTest(subquery.Query)
 					}
 					return false
@@ -332,6 +317,7 @@ func (s *Scan) traceLookup(ctx *sql.Context, lookup sql.IndexLookup) error {
 	}
 	union, isUnion := lookup.Index.(*unionIndex)
 	if !isUnion {
+		s.transaction.recordPrivateTableRead(s.table)
 		return cmp.Or(s.recordScopeRead(), s.recordCountedScan(ctx))
 	}
 	for _, part := range union.parts {
@@ -351,7 +337,7 @@ func (s *Scan) recordScopeRead() error {
 	if !isTested {
 		return nil
 	} else if original, err := s.findIncompleteCopy(); original != nil {
-		s.transaction.addIncompleteCopyScan(s.table, test)
+		s.transaction.addIncompleteCopyScan(original, test)
 		return err
 	}
 	held, rule, err := s.transaction.provider.findScopeRule(s.source.GetView(), table)
@@ -465,20 +451,15 @@ func (t *Transaction) addIncompleteScan(table *schema.Table, test absenceTest) {
 // checkScopeReads refuses to write a row of table that had the values before, which are nil for an insert, after a read with an unknown result.
 func (w rowWriter) checkScopeReads(table *schema.Table, before []value.Value) error {
 	t := getTransaction(w.ctx)
-	if !t.provider.isScoped || w.path.Depth > 0 {
+	if !t.provider.isScoped {
+		return nil
+	} else if table.IsLocal || isTemporary(w.source.branchName) {
+		t.recordPrivateTableWrite(getPrivateTableKey(w.source.branchName, table), before == nil)
+		return nil
+	} else if w.path.Depth > 0 {
 		return nil
 	}
 	reads, session := &t.Statement.scopeReads, &t.scopeReads
-	if table.IsLocal || isTemporary(w.source.branchName) {
-		session.inPrivateTables = cmp.Or(session.inPrivateTables, reads.lasting.forSharedTables, t.getInputTotals(!session.isOnlyMissedQuery).forSharedTables)
-		if isTemporary(w.source.branchName) {
-			session.inPrivateTables = cmp.Or(session.inPrivateTables, session.inputs.absentKey)
-		}
-		if before == nil && len(session.openCursors) > 0 {
-			session.recordPartialCopy(getPrivateTableKey(w.source.branchName, table), session.openCursors[0].table)
-		}
-		return nil
-	}
 	if reads.mayChangePrivateTable {
 		reads.mayChangePrivateTable, reads.partiallyCounted, session.inLastCopy = false, nil, nil
 	}

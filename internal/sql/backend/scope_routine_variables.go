@@ -87,9 +87,7 @@ func TraceAssignedQuery(ctx *sql.Context, runQuery func() (isEmpty bool)) bool {
 		t.scopeReads.inputs.absentKey = partial.table
 	} else {
 		t.scopeReads.inputs.total = partial.table
-		isOnlyMissedQuery := t.scopeReads.inCursorTotal == nil || t.scopeReads.isOnlyMissedQuery
 		partial.RecordTotal(ctx)
-		t.scopeReads.isOnlyMissedQuery = isOnlyMissedQuery
 	}
 	return true
 }

@@ -84,68 +84,46 @@ func listFixedColumns(ctx *sql.Context, query sql.Node) (fixed []fixedColumn) {
 			})
 		})
 	}
-	addColumn := func(compared sql.Expression, operands []sql.Expression) {
+	addColumn := func(compared sql.Expression, operands []sql.Expression, isOpaque bool) {
 		if column, isColumn := sources.resolveField(ctx, compared); isColumn && !containsField(operands, true) {
-			column.operands, column.isConstant = operands, operands != nil && !containsField(operands, false)
+			column.operands, column.isConstant = operands, operands != nil && !isOpaque && !containsField(operands, false)
 			fixed = append(fixed, column)
 		}
 	}
 	for _, grouped := range listGroupingKeys(ctx, query) {
-		addColumn(grouped, nil)
+		addColumn(grouped, nil, false)
 	}
 	visitEqualities(ctx, query, addColumn)
 	return fixed
 }
 
-// listColumnsFixedBySubquery returns the columns that a filter of query requires to equal an uncorrelated subquery, which the planner has hidden.
-func listColumnsFixedBySubquery(ctx *sql.Context, query sql.Node) (fixed []fixedColumn) {
-	sources := listQuerySources(ctx, query)
-	transform.InspectWithOpaque(ctx, query, func(_ *sql.Context, node sql.Node) bool {
-		filter, isFilter := node.(*plan.Filter)
-		if !isFilter {
-			return true
-		}
-		for _, conjunct := range expression.SplitConjunction(ctx, filter.Expression) {
-			hidden, isHidden := conjunct.(*typing.OpaqueCondition)
-			if !isHidden {
-				continue
-			}
-			if equality, isEquality := hidden.Expression.(*expression.Equals); isEquality {
-				subquery, isSubquery := equality.Right().(*plan.Subquery)
-				if column, isColumn := sources.resolveField(ctx, equality.Left()); isColumn && isSubquery && subquery.Correlated().Empty() {
-					fixed = append(fixed, column)
-				}
-			}
-		}
-		return true
-	})
-	return fixed
-}
-
 // visitEqualities calls addColumn for each expression that a condition of query requires to equal one of operands.
-func visitEqualities(ctx *sql.Context, query sql.Node, addColumn func(compared sql.Expression, operands []sql.Expression)) {
-	var addCondition func(sql.Expression)
-	addCondition = func(condition sql.Expression) {
+// isOpaque is true inside a typing.OpaqueCondition, as for a subquery, whose result can be an outside owner.
+func visitEqualities(ctx *sql.Context, query sql.Node, addColumn func(compared sql.Expression, operands []sql.Expression, isOpaque bool)) {
+	var addCondition func(sql.Expression, bool)
+	addCondition = func(condition sql.Expression, isOpaque bool) {
 		switch condition := condition.(type) {
+		case *typing.OpaqueCondition:
+			addCondition(condition.Expression, true)
 		case *expression.And:
-			addCondition(condition.LeftChild)
-			addCondition(condition.RightChild)
+			addCondition(condition.LeftChild, isOpaque)
+			addCondition(condition.RightChild, isOpaque)
 		case expression.Equality:
 			if condition.RepresentsEquality() {
-				addColumn(condition.Left(), []sql.Expression{condition.Right()})
-				addColumn(condition.Right(), []sql.Expression{condition.Left()})
+				addColumn(condition.Left(), []sql.Expression{condition.Right()}, isOpaque)
+				addColumn(condition.Right(), []sql.Expression{condition.Left()}, isOpaque)
 			}
 		case *expression.InTuple:
-			addColumn(condition.Left(), condition.Right().Children())
+			addColumn(condition.Left(), condition.Right().Children(), isOpaque)
 		case *expression.HashInTuple:
-			addColumn(condition.Left(), condition.Right().Children())
+			addColumn(condition.Left(), condition.Right().Children(), isOpaque)
 		}
 	}
 	transform.InspectWithOpaque(ctx, query, func(_ *sql.Context, node sql.Node) bool {
 		if holder, hasExpressions := node.(sql.Expressioner); hasExpressions {
 			if _, isProjection := node.(sql.Projector); !isProjection {
 				for _, held := range holder.Expressions() {
-					addCondition(held)
+					addCondition(held, false)
 				}
 			}
 		}
@@ -160,7 +138,7 @@ func (s querySources) listJoinedColumns(ctx *sql.Context, query sql.Node) (pairs
 			pairs = append(pairs, [2]fixedColumn{column, other}, [2]fixedColumn{other, column})
 		}
 	}
-	visitEqualities(ctx, query, func(compared sql.Expression, operands []sql.Expression) {
+	visitEqualities(ctx, query, func(compared sql.Expression, operands []sql.Expression, _ bool) {
 		if column, isColumn := s.resolveField(ctx, compared); isColumn && len(operands) == 1 {
 			addPair(column, operands[0])
 		}

@@ -36,6 +36,7 @@ func (s *Session) checkRoutine(ctx *sql.Context, text string) error {
 
 // runCall runs a procedure, whose statements come back through routineRunner.
 func (s *Session) runCall(ctx *sql.Context, statement parsedStatement, call *sqlparser.Call) (resultSet, error) {
+	s.transaction.IgnoreReplacedVariables(call, statement.tree)
 	statement, err := s.evaluateQueryArguments(ctx, statement, call)
 	if err != nil {
 		return resultSet{}, err

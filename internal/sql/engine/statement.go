@@ -147,7 +147,6 @@ func (s *Session) dispatchStatement(ctx *sql.Context, statement parsedStatement)
 		}
 		return s.runQuery(ctx, statement, tree)
 	case *sqlparser.Call:
-		s.transaction.IgnoreArgumentVariables(tree, statement.tree)
 		return s.runCall(ctx, statement, tree)
 	case *sqlparser.Set:
 		s.transaction.IgnoreReplacedVariables(tree, statement.tree)

@@ -16,7 +16,6 @@ import (
 func (p *Program) CallProcedure(ctx *sql.Context, databaseName string, arguments []sql.Expression, runner Runner) (Result, error) {
 	var outputs []*variable
 	var targets []target
-	backend.TraceArgumentVariables(ctx)
 	for index, declared := range p.Definition.ProcedureSpec.Params {
 		argument, parameter := arguments[index], p.parameters[index]
 		if assigned := getArgumentTarget(argument); assigned != nil && declared.Direction != sqlparser.ProcedureParamDirection_In {

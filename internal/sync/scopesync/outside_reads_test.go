@@ -44,6 +44,7 @@ const (
 	storeInPatient = "UPDATE patients SET total = n + 1"
 	countCopy      = ";\nUPDATE drugs SET total = (SELECT COUNT(*) + 1 FROM copied)"
 	createWorkList = "CREATE TEMPORARY TABLE work (id INT PRIMARY KEY, patient INT) SELECT id, patient FROM visits WHERE note = 'cough';\n"
+	createStaged   = "CREATE TEMPORARY TABLE staged (v INT);\n"
 	insertVisit    = "INSERT INTO visits VALUES (11, 1, 1, 'new')"
 )
 
@@ -185,6 +186,15 @@ func TestWriteThatDependsOnOutsideRowsIsRefused(t *testing.T) {
 		{defineProcedure("IF NOT EXISTS (SELECT 1 FROM copied WHERE id > 15) THEN " + storeCount + "; END IF"), copyVisits + ";\n" + callLoop},
 		{"", copyVisits + ";\nSET @n = (SELECT id FROM copied ORDER BY id DESC LIMIT 1);\nUPDATE drugs SET total = @n"},
 		{"", copyVisits + ";\nSET @n = 20 IN (SELECT id FROM copied);\nUPDATE drugs SET total = @n + 1"},
+		{defineProcedure("SELECT drug INTO n FROM visits WHERE id = 21; INSERT INTO staged VALUES (n); UPDATE drugs SET total = (SELECT MAX(v) + 1 FROM staged)"), createStaged + callLoop},
+		{defineProcedure("SELECT drug INTO n FROM visits WHERE patient = (SELECT id + 1 FROM patients WHERE chart = 'N1') AND drug = 2; " + storeCount), callLoop},
+		{copyTotal[2:], createStaged + "INSERT INTO staged SELECT COUNT(*) FROM visits;\nUPDATE patients JOIN staged SET total = v"},
+		{"", createStaged + "INSERT INTO staged SELECT COUNT(*) FROM visits;\nCREATE TEMPORARY TABLE copied SELECT v FROM staged;\nSELECT v INTO @n FROM copied;\nCALL set_total(@n)"},
+		{"CREATE PROCEDURE add_total(INOUT n INT) " + storeCount, countVisits + "CALL add_total(@n)"},
+		{"", "CREATE TEMPORARY TABLE unused SELECT id FROM drugs;\nDELETE unused FROM unused JOIN visits ON drug = unused.id;\nDELETE drugs FROM drugs JOIN unused USING (id)"},
+		{"", "CREATE TEMPORARY TABLE unused SELECT id FROM drugs;\nDELETE FROM unused WHERE EXISTS (SELECT 1 FROM visits WHERE drug = unused.id);\nDELETE FROM drugs WHERE id IN (SELECT id FROM unused)"},
+		{"", "CREATE TEMPORARY TABLE used SELECT id, 5 AS n FROM drugs;\nUPDATE used JOIN visits ON drug = used.id SET n = 1;\nSELECT n INTO @n FROM used WHERE id = 2;\nCALL set_total(@n)"},
+		{"", "CREATE TEMPORARY TABLE used (id INT PRIMARY KEY, n INT);\nINSERT INTO used SELECT drug, 1 FROM visits ON DUPLICATE KEY UPDATE n = n + 1;\nUPDATE drugs JOIN used USING (id) SET total = n"},
 		{"", copyVisits + countCopy},
 		{"", copyVisits + " WHERE drug = 2" + countCopy},
 		{"", "CREATE TEMPORARY TABLE copied SELECT id FROM visits" + countCopy},
@@ -325,6 +335,13 @@ UNION ALL SELECT CONCAT_WS(' ', id, patient, note) FROM visits UNION ALL SELECT 
 		{defineProcedure("SELECT id INTO n FROM visits WHERE patient = (SELECT patient FROM visits WHERE id = 10) AND drug = 2; UPDATE drugs SET total = 4"), callLoop},
 		{"", copyVisits + " FORCE INDEX (PRIMARY) WHERE id > 5 AND patient = 1" + countCopy},
 		{defineProcedure("WHILE EXISTS (SELECT 1 FROM work) DO "+insertVisit+"; DELETE FROM work; END WHILE") + lowerStock, createWorkList + callLoop},
+		{"", createStaged + "CREATE TEMPORARY TABLE totals SELECT COUNT(*) AS n FROM visits;\nINSERT INTO staged VALUES (4);\nUPDATE drugs JOIN staged SET total = v"},
+		{"", createStaged + "INSERT INTO staged SELECT COUNT(*) FROM visits;\nTRUNCATE staged;\nINSERT INTO staged VALUES (4);\nUPDATE drugs JOIN staged SET total = v"},
+		{"CREATE PROCEDURE get_one(OUT n INT) SET n = 1", countVisits + "CALL get_one(@n);\nUPDATE drugs SET total = @n"},
+		{defineProcedure("WHILE EXISTS (SELECT 1 FROM work) DO SELECT id INTO n FROM work LIMIT 1; INSERT INTO visits VALUES (n + 1, 1, 1, 'new'); DELETE FROM work WHERE id = n; END WHILE") + lowerStock,
+			createWorkList + "INSERT INTO work VALUES (12, 1);\n" + callLoop},
+		{"", createStaged + "INSERT INTO staged VALUES (1);\nUPDATE visits JOIN staged ON drug = v SET note = 'listed' WHERE note = 'cough';\nUPDATE drugs JOIN staged SET total = v"},
+		{lowerStock[2:], createStaged + "INSERT INTO staged VALUES (11), (10);\nDELETE staged FROM staged JOIN visits ON id = v;\nINSERT INTO visits SELECT v, 1, 1, 'new' FROM staged"},
 		{"", copyVisits + " WHERE patient = 1" + countCopy},
 		{"", copyVisits + ";\nTRUNCATE copied;\nINSERT INTO copied SELECT id FROM drugs" + countCopy},
 		{"", createWorkList + "CREATE TEMPORARY TABLE copied SELECT id FROM drugs" + countCopy},
