@@ -18,6 +18,8 @@ Another tester, a model, found two faults of that fix:
 
 **Open.** A `REPLACE` writes all columns of a row in one commit, which the drop takes for a write of both the old and the new value. So one that repeats the stale new value hides the missed edit
 (`replace_with_stale_column_hides_missed_edit.py`), as it did before this fix. No fix was tried.
+So does an insert of the stale value after a `DELETE` or `TRUNCATE` (`column_drop_omits_missed_edit_of_deleted_row.py`), which a developer, a model, saw; there was no time for it.
+While the row stays deleted, the drop lists no edit of it. A revert or `restore` that returns the row opens the conflict.
 
 **Tests.** `TestDropListsTheEditThatAnUpsertOfTheSameTableMissed`, `TestReplaceOfOtherRowsDoesNotRepeatAColumnCopy`, `TestReplaceOfAColumnByItselfIsNoCopy`,
 `drop_loses_edit_after_column_copy_by_upsert.py`, `replace_from_own_table_hides_missed_edit.py` and `replace_with_star_counts_as_column_copy.py`.

@@ -16,3 +16,5 @@ Each check there scans the texts again; not measured.
 **Regression.** The statements tester, a model, found that replacing a procedure, table or view that is only named like a column denied the view's branch and `AS OF`. A view now uses no procedure, and a name whose
 qualifier is no database counts only as a column (`TestGrantCoversViewAfterReplacementOfObjectNamedLikeItsColumn`, `fixed/unrelated_procedure_ends_view_grant_for_past.py`). An alias or other unqualified name still counts
 (`open/view_names`). Telling those apart takes the parsed query; it was not attempted, since the error only denies.
+
+**Open.** `ALTER VIEW` of an inner view to the same query also denies the own branch (`open/view_names/unchanged_inner_view_denies_own_branch.py`). There was no time for a fix.

@@ -15,3 +15,5 @@ An increment that read the cell in a subquery, a `WITH` or a `UNION` counted as 
 had been, as had `IF(q = 0, VALUES(q), q)`, `GREATEST(q, VALUES(q))` and a window that is ordered by the column. The value now passes only through arithmetic, conversions, rounding and numeric aggregates, and through a
 choice whose alternatives all have it or are 0 or NULL. The cost is a conflict for an increment through any other function, a window, or a choice such as `LEAST(q + n, 100)`. Arithmetic that cancels the column, such as
 `q + (total - q)`, is still an increment. The same test and `fixed/guarded_upsert_from_derived_table_doubles_sum.py` show it.
+
+**Open.** Two nodes that fill the column by such cancelling arithmetic double it without a conflict (`open/backfills/upsert_that_cancels_column_doubles_sum.py`). There was no time for a fix.

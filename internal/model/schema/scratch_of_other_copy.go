@@ -2,7 +2,6 @@ package schema
 
 import (
 	"slices"
-	"strings"
 
 	"meshdb/internal/model/commit"
 )
@@ -27,7 +26,7 @@ func (c *Catalog) RecreateOmittedObjects(branch *Catalog, changes, merged []Chan
 		all, previousCount := slices.Concat(recreated, changes), len(omitted)
 		omitted = slices.DeleteFunc(omitted, func(object Change) bool {
 			isNeeded := object.NewObject == nil && isWritten(object.Table, object.Column) ||
-				slices.ContainsFunc(all, func(change Change) bool { return c.needsObject(branch, &change, &object) })
+				slices.ContainsFunc(all, func(change Change) bool { return branch.needsObject(&change, &object) })
 			if isNeeded && object.NewObject != nil {
 				neededIDs = append(neededIDs, object.NewObject.ID)
 			} else if isNeeded {
@@ -54,58 +53,14 @@ func (c *Catalog) hasLiveStoredObject(change *Change) bool {
 	return change.NewObject != nil && !c.lacksStoredObject(change) && !findMember(c.state.databases[change.Database].objects, change.NewObject.ID).isDropped
 }
 
-// needsObject reports whether change needs object, a result of describeWithDependents or the creation of a stored object. A table needs its triggers.
-func (c *Catalog) needsObject(branch *Catalog, change, object *Change) bool {
-	switch {
-	case object.NewObject != nil && object.NewObject.Kind == ObjectTrigger:
-		table := branch.Tables[change.Table]
-		return change.Kind == KindCreateTable && table != nil && slices.Contains(branch.listTriggerIDs(table), object.NewObject.ID)
-	case object.NewObject == nil && change.needsContainer(object):
-		return true
-	case !branch.hasLiveStoredObject(change):
-		return false
-	case object.Column == 0 && object.Table != 0 && change.TriggerTable == object.Table:
-		return true
+// needsObject reports whether change, which c has made, needs object, a result of describeWithDependents or the creation of a stored object.
+// A table and its triggers need each other. A name in the text of a stored object is no reference: it can mean an alias or a temporary table.
+func (c *Catalog) needsObject(change, object *Change) bool {
+	if object.NewObject != nil {
+		table := c.Tables[change.Table]
+		return change.Kind == KindCreateTable && table != nil && slices.Contains(c.listTriggerIDs(table), object.NewObject.ID)
 	}
-	missing := c.findMissingReference(branch, object)
-	return missing.name != "" && slices.Contains(change.NewObject.listTextReferences(branch.getDatabaseName(change.Database)), textReference{
-		missing.kind, strings.ToLower(missing.database), strings.ToLower(missing.name), strings.ToLower(missing.column),
-	})
-}
-
-// getDatabaseName returns an empty name if c has no live database with id.
-func (c *Catalog) getDatabaseName(id ID) string {
-	for _, database := range c.Databases {
-		if database.ID == id {
-			return database.Name
-		}
-	}
-	return ""
-}
-
-// findMissingReference returns the names, in their declared case, by which the text of a stored object refers to object on branch.
-// It returns none if they mean another object in c.
-func (c *Catalog) findMissingReference(branch *Catalog, object *Change) textReference {
-	isTaken := func(databaseID ID, kind ObjectKind, name string) bool {
-		return slices.ContainsFunc(c.Databases, func(database *Database) bool {
-			return database.ID == databaseID && (database.GetObject(kind, name) != nil || kind == ObjectView && database.GetTable(name) != nil)
-		})
-	}
-	table := branch.Tables[object.Table]
-	switch {
-	case object.NewObject != nil && !isTaken(object.Database, object.NewObject.Kind, object.NewObject.Name):
-		return textReference{kind: object.NewObject.Kind, database: branch.getDatabaseName(object.Database), name: object.NewObject.Name}
-	case table == nil || table.Drop != nil:
-		return textReference{}
-	case object.Column == 0 && !isTaken(table.DatabaseID, ObjectView, table.Name):
-		return textReference{kind: ObjectView, database: table.DatabaseName, name: table.Name}
-	}
-	for _, column := range table.Columns {
-		if target := c.Tables[table.ID]; column.ID == object.Column && target != nil && target.GetColumn(column.Name) == nil {
-			return textReference{ObjectView, table.DatabaseName, table.Name, column.Name}
-		}
-	}
-	return textReference{}
+	return change.needsContainer(object) || c.hasLiveStoredObject(change) && object.Column == 0 && object.Table != 0 && change.TriggerTable == object.Table
 }
 
 // LacksCreatedObject reports whether change creates a database, table or column that c has never had.

@@ -1,6 +1,6 @@
-"""The merge of a restored branch delivers what a new view, trigger or procedure names, although the branch's lost copy had dropped that (H15).
+"""The merge of a restored branch omits what a new view names, directly or through other objects, if the branch's lost copy had dropped that (H15).
 
-It delivers no other dropped object. CASE_CONTROL=1 omits the drops.
+It must deliver those, and no other dropped object. CASE_CONTROL=1 omits the drops.
 """
 
 from harness import IS_CONTROL, create_cluster, report_result, sync_nodes

@@ -1,4 +1,4 @@
-"""A restored branch creates a view of its scratch table. The merge must deliver that table too, which its lost copy has dropped (H15).
+"""A restored branch creates a view of its scratch table. The merge omits that table, which its lost copy has dropped, so the view fails (H15).
 
 CASE_CONTROL=1 omits the drop.
 """
