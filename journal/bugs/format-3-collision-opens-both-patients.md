@@ -6,9 +6,13 @@
 
 **Fix.** A row with different values and owners from two untagged inserts is in no scope until it is resolved. An edit that is concurrent with a row's only, untagged insert is withheld.
 
-**Second fix.** The first rule needed the inserts' own values, which edits can supersede. Two untagged inserts and different owners now suffice.
+**Second fix.** The first rule needed the inserts' own values, which edits can supersede. With two untagged inserts and different owners, different values in any other column now suffice.
 
-**Cost.** A row that two nodes inserted alike in those formats, and whose owner is then in a conflict, is in no scope until that is resolved.
+**Failed attempt.** Requiring no such values hid a patient whom two servers had imported alike and then transferred concurrently, with the visits and the conflict. A tester of that fix, a model, found it
+(`equal_imports_of_format_3_hide_transferred_patient.py`).
+
+**Cost.** A row that two nodes inserted alike in those formats is in no scope while both its owner and another column have conflicting values.
+Two patients whose owners were both edited, and whose other values are all equal, count as one.
 
 **Limit.** The second rule still needs the insert's own value beside the edit.
 

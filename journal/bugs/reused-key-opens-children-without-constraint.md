@@ -6,14 +6,14 @@
 
 **Fix.** One that is older than the drop keeps its meaning.
 
-**Second fix.** Nothing marks a reference that is written while the constraint is dropped, so it followed whichever row had the key. It now does not mean a row that took the key of an earlier one after it was written.
-A child that precedes the first row with its key still follows that.
+**Open.** Nothing marks a reference that is written while the constraint is dropped, so it follows whichever row has the key. `open/scope_owners` shows that for a plain reuse, for a node that has not seen the reuse,
+and for a constraint that is added again.
 
-**Failed attempt.** Dating the reuse by the row's oldest version evicted a patient's visits after a `REPLACE`. An earlier row whose deletion records the scope's own root value no longer counts.
+**Failed attempts.** Such a reference was made not to mean a row that took the key of an earlier one after it was written. Dating the reuse by the row's oldest version evicted a patient's visits after a `REPLACE`.
+Exempting an earlier row whose deletion records the scope's own root value was merged, and still left the last two routes open. A tester of that fix, a model, then found that laptops lost valid children without a warning:
+after a `REPLACE` of a patient who is later transferred or pinned, or whose clinic is renumbered, after a `REPLACE` of a visit, and after a migration that renumbers the children before their parents.
+The rule was undone. In the last case the children are older than the key update that gives their parent a used key, exactly as in the leak, so clocks cannot tell the two apart.
+A fix needs marks on references without a constraint, which changes what each commit stores. There was no time for that.
 
-**Cost.** Without the constraint, a patient who is deleted and inserted again in a later commit gets the earlier children only once their references are written again.
-
-**Open.** The clock misjudges a node that has not seen the reuse and writes later (`stale_reference_without_constraint_reaches_other_scope.py`). Adding the constraint again makes the reference one to the present row
-(`readded_constraint_gives_child_to_other_scope.py`); the fix failed that case of its test. Both need marks on references without a constraint, which changes what each commit stores. There was no time for that.
-
-**Test.** `TestReusedKeyBringsNoChildrenWhileConstraintIsDropped`, `TestReusedKeyBringsNoChildThatWasWrittenWithoutConstraint`, `reference_without_constraint_reaches_other_scope.py`.
+**Test.** `TestReusedKeyBringsNoChildrenWhileConstraintIsDropped`. `transferred_patient_lacks_visits_after_replace.py`, `changed_clinic_number_evicts_visits_after_replace.py` and `renumbering_children_first_evicts_visits.py`
+fail with the undone rule.

@@ -13,5 +13,8 @@
 **Second fix.** Concurrency was recorded only among one table's keys, so a key whose parent got its own key to the root concurrently ranked by clock. An added key now also lists the latest added keys of other tables, usually one,
 which gives the causal order of all. Two candidates tie if the additions that connected them are concurrent. Keys of formats 1 to 4 still rank by clock.
 
+**Regression.** A tester of that fix, a model, found a table `full_only` after two nodes had added the same key to its parent under different names, and one of them a second key to the table.
+An author who has seen a key of the same columns and parent now counts as having seen the other (`equal_parent_keys_withhold_child_table.py`).
+
 **Test.** `TestMigrationNeverSelectsAnotherOwnerKey`, `TestRandomMigrationsNeverFollowSecondForeignKey`, `TestConcurrentForeignKeysWithholdTable`, `TestKeyOfParentTiesOnlyWithConcurrentKeyOfChild`,
 `concurrent_key_of_parent_selects_owner_by_clock.py`.

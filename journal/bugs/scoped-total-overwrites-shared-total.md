@@ -81,6 +81,24 @@ A loop that stops early in an ordered cursor can also write a shared table befor
 **Not fixable either.** `SET total = 0` and then `total = total + 1` for each fetched row are the writes of a loop that restocks. A node-local table that another connection has filled is that node's own data:
 the same statement on a full node reads other rows, so it has no result to agree with. `local_copy_counted_by_next_connection_overwrites_shared_total.py` shows the effect.
 
+The other open routes and refusals have these scripts in `open/scoped_totals`. Each fails on running nodes and passes its control. There was no time to attempt a fix, and the causes come from reading the code.
+
+| Script | Found by | Cause |
+|---|---|---|
+| `row_count_after_missed_key_overwrites_shared_total.py` | The laptops tester | A miss marks the variables and `FOUND_ROWS()`, but not `ROW_COUNT()`. |
+| `insert_id_of_local_copy_overwrites_shared_total.py` | The same | The generated keys of a partial copy are not traced. |
+| `self_join_of_copy_overwrites_shared_total.py` | The same | `selectsCopyByOwner` accepts the key of one alias for all. |
+| `absent_key_of_copy_guards_shared_write.py` | The same | A missed key of a copy marks no condition, as for a replicated table. |
+| `copy_column_named_like_key_overwrites_shared_total.py` | The same | The columns of a copy are matched by name. |
+| `copy_of_outer_join_overwrites_shared_total.py` | A tester of the seventh fix, a model | An equality in the `ON` of an outer join counts as a filter of its left table. |
+| `staged_handler_flag_overwrites_shared_total.py` | The same | A miss reaches a private table only through the search's own variables, not those of its handler. |
+| `cursor_increments_overwrite_shared_total.py` | A reviewer, a model | The reset and increments above |
+| `copy_by_join_refuses_audited_prescription.py` | The laptops tester | An owner that a join fixes does not exempt a scan of another index. |
+| `missed_key_default_refuses_audited_prescription.py` | The same | A key that no node has looks like one of another scope. |
+| `saved_flag_refuses_audited_prescription.py` | The same | A flag that is restored from a variable counts as computed in the loop. |
+
+That tester's `first_row_of_sorted_copy_overwrites_shared_total.py` and `summary_row_of_copy_overwrites_shared_total.py` fail with the seventh fix and pass with the eighth.
+
 An `UPDATE` that changes no row because of a total is not refused; it commits nothing.
 
 **Test.** `TestWriteThatDependsOnOutsideRowsIsRefused`, `TestWriteThatDependsOnlyOnTheScopeGivesFullNodesResult`, `count_of_temporary_copy_overwrites_shared_total.py`, `cursor_count_reaches_shared_table_through_trigger.py`,

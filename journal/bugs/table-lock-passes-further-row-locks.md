@@ -16,3 +16,6 @@ The clients tester, a model, found three faults of the [guard against table lock
 
 **Regression.** The statements tester, a model, found that an `UPDATE` of one existing row by its primary key recorded a guard too, and failed for a holder's write of any other row. The guard is now recorded with the range
 lock, and not for such a row, whose write the commit checks. `TestWriteUnderTableLockFailsUpdateByKeyOnlyForItsRow` and `fixed/table_lock_fails_update_of_other_row.py` show it.
+
+**Open.** A tester of that fix, a model, found that a `DELETE` of one absent key still records a guard for the whole table, and so gets 1213 for a holder's write of any row (`open/table_locks`). The guard stays, since a transaction can retry,
+and without it the holder could insert that key. There was no time to attempt a guard for single keys.

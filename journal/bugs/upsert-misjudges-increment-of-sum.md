@@ -17,3 +17,6 @@ choice whose alternatives all have it or are 0 or NULL. The cost is a conflict f
 `q + (total - q)`, is still an increment. The same test and `fixed/guarded_upsert_from_derived_table_doubles_sum.py` show it.
 
 **Open.** Two nodes that fill the column by such cancelling arithmetic double it without a conflict (`open/backfills/upsert_that_cancels_column_doubles_sum.py`). There was no time for a fix.
+
+**Open.** A tester of that fix, a model, showed its cost for `COALESCE(q + VALUES(q), VALUES(q))`, `IF(q IS NULL, ...)` and a stored function (`open/sum_upserts`). The fix stays, since a conflict keeps both values and a doubled sum is silent.
+There was no time to attempt an exemption.

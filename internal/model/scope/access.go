@@ -206,9 +206,6 @@ func (p *Parent) GetFingerprint() uint64 {
 	if p.Access.IsAuthorOnly {
 		fingerprint |= 1 << 32
 	}
-	if p.ReuseClock != 0 {
-		fingerprint = (fingerprint*prime + uint64(p.ReuseClock)) | 1<<63
-	}
 	for _, tag := range p.OriginalTags {
 		fingerprint = (fingerprint*prime + uint64(tag) + 1) | 1<<63
 	}

@@ -152,16 +152,35 @@ func (g referenceGraph) listCandidates(table *schema.Table, includesEarlier bool
 }
 
 // precedes reports whether c led to the root before later did, as far as the author of later could see.
-func (c candidate) precedes(catalog *schema.Catalog, later candidate) bool {
+func (c candidate) precedes(g referenceGraph, later candidate) bool {
 	first := later.keys[0]
 	// The addition that connected a key can be of an ancestor's table.
 	if !slices.ContainsFunc(c.keys, func(key connectedKey) bool {
-		return key.connectedAt < first.connectedAt && !catalog.AreKeyAdditionsConcurrent(key.connectedAt, first.connectedAt)
+		return key.connectedAt < first.connectedAt && g.hasSeenAddition(key.connectedAt, first.connectedAt)
 	}) {
 		return false
 	}
 	return first.SeenKeys == nil || first.DeclaredAt < first.connectedAt || c.keys[0].declaredIn != first.declaredIn ||
 		slices.ContainsFunc(c.keys, func(key connectedKey) bool { return slices.Contains(first.SeenKeys, key.ID) })
+}
+
+// hasSeenAddition reports whether the author of the key addition with the clock later had seen the one with the clock earlier, or another of
+// the same columns and parent.
+func (g referenceGraph) hasSeenAddition(earlier, later causal.Clock) bool {
+	if !g.catalog.AreKeyAdditionsConcurrent(earlier, later) {
+		return true
+	}
+	for _, keys := range g.keys {
+		for _, added := range keys {
+			if added.DeclaredAt == earlier && slices.ContainsFunc(keys, func(other declaredKey) bool {
+				return other.parent == added.parent && slices.Equal(other.columns, added.columns) && other.DeclaredAt < later &&
+					!g.catalog.AreKeyAdditionsConcurrent(other.DeclaredAt, later)
+			}) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // ownerChoice is the owner key of a table, which can be nil.
@@ -185,7 +204,7 @@ func (g referenceGraph) chooseOwnerKey(table *schema.Table, rule boundRule) (cho
 		if index := slices.IndexFunc(candidates, func(other candidate) bool { return slices.Equal(other.positions, positions) }); index >= 0 {
 			choice.key = g.findFollowableKey(table, candidates[index])
 		}
-	} else if len(candidates) > 0 && !slices.ContainsFunc(candidates[1:], func(later candidate) bool { return !candidates[0].precedes(g.catalog, later) }) {
+	} else if len(candidates) > 0 && !slices.ContainsFunc(candidates[1:], func(later candidate) bool { return !candidates[0].precedes(g, later) }) {
 		choice.key = g.findFollowableKey(table, candidates[0])
 	}
 	for _, listed := range candidates {

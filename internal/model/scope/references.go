@@ -67,7 +67,7 @@ func (r *Rule) listImpliedReferences(row *merge.Row, written []Reference) (impli
 // IsAmbiguous reports whether reference, one of the references of row, can be meant for either entity of a collision, also for one that was separated since.
 func (r *Rule) IsAmbiguous(row *merge.Row, reference Reference, references []Reference) bool {
 	if !row.IsDeleted() {
-		return hasUntaggedCollision(row, references) || !r.IsInPrimaryKey() && (len(row.ListLateSharedTags(reference.Version)) > 0 ||
+		return r.hasUntaggedCollision(row, references) || !r.IsInPrimaryKey() && (len(row.ListLateSharedTags(reference.Version)) > 0 ||
 			row.HasCollision(r.Table) && len(subtractTags(listSeenTags(row, reference.Version), row.GetSeparatedTags())) > 1)
 	}
 	// The deletions have superseded the evidence of a collision, and some references. What remains must give the inserts one owner.
@@ -86,14 +86,26 @@ func (r *Rule) IsAmbiguous(row *merge.Row, reference Reference, references []Ref
 	return len(tagsByOwner) > 0
 }
 
-// hasUntaggedCollision reports whether references differ, and row has two inserts without a tag, as in formats 1 to 3.
-// Nothing tells their later edits and children apart, and those edits can have superseded each value in which the inserts differed.
-func hasUntaggedCollision(row *merge.Row, references []Reference) bool {
+// hasUntaggedCollision reports whether references differ, and row has two inserts without a tag, as in formats 1 to 3, and evidence that they are
+// two entities: different values from those inserts, or from any writes to a column outside the reference. Nothing tells their later edits and children apart.
+func (r *Rule) hasUntaggedCollision(row *merge.Row, references []Reference) bool {
 	if !slices.ContainsFunc(references, func(other Reference) bool { return !bytes.Equal(other.Key, references[0].Key) }) {
 		return false
 	}
 	inserts := listUntaggedInserts(row)
-	return slices.ContainsFunc(inserts, func(origin causal.Dot) bool { return origin != inserts[0] })
+	if !slices.ContainsFunc(inserts, func(origin causal.Dot) bool { return origin != inserts[0] }) {
+		return false
+	}
+	for index := range row.Versions {
+		version := &row.Versions[index]
+		isReference := slices.ContainsFunc(r.Positions, func(position int) bool { return r.Table.Columns[position].ID == version.Column })
+		if version.Column != commit.PresenceColumn && slices.ContainsFunc(row.GetRegister(version.Column), func(other merge.Version) bool {
+			return !bytes.Equal(other.Value, version.Value) && (!isReference || slices.Contains(inserts, version.GetOrigin()) && slices.Contains(inserts, other.GetOrigin()))
+		}) {
+			return true
+		}
+	}
+	return false
 }
 
 func listUntaggedInserts(row *merge.Row) (origins []causal.Dot) {
@@ -201,13 +213,6 @@ type Parent struct {
 	OriginalTags merge.Tags
 	// removalClock is that of the deletion or key update of a former parent, if a child table has lacked its owner key since. Else it is zero.
 	removalClock causal.Clock
-	// ReuseClock is the clock at which the parent took the key of an earlier row, if HasUnenforcedChild is true. Else it is zero.
-	ReuseClock causal.Clock
-}
-
-// HasUnenforcedChild reports whether the constraint of a child table's owner key is dropped.
-func (r *Rule) HasUnenforcedChild() bool {
-	return slices.ContainsFunc(r.Children, func(child *Rule) bool { return !child.IsEnforced() })
 }
 
 // NewFormerParent returns the Parent for row, of the rule's table, which is no longer shown under its birth key.
@@ -248,8 +253,7 @@ func (r *Rule) listMeantIdentities(row *merge.Row, reference Reference) (identit
 // IsChildOf reports whether reference, of row, means parent, and only those of its inserts that the scope may read.
 func (r *Rule) IsChildOf(row *merge.Row, reference Reference, parent *Parent) bool {
 	switch identities := r.listMeantIdentities(row, reference); {
-	case identities != nil && !slices.Contains(identities, parent.Identity), identities == nil && reference.Version.Clock < parent.ReuseClock,
-		r.mayMeanLaterRow(row, reference, parent):
+	case identities != nil && !slices.Contains(identities, parent.Identity), r.mayMeanLaterRow(row, reference, parent):
 		return false
 	case parent.OriginalTags != nil && reference.Version.MeansNoOriginal(r.OwnerKey, parent.OriginalTags) &&
 		row.GetMarksOf(reference.Version).IsForFormerTarget(r.OwnerKey, reference.Key):

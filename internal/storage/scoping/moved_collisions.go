@@ -33,7 +33,7 @@ func (f ownerFinder) canMoveCollision(rule *scope.Rule, row *merge.Row, parentKe
 	if previous == nil || next == nil || previous.HasUncertainChildren(rule.Parent.Table) || next.HasUncertainChildren(rule.Parent.Table) {
 		return false
 	}
-	parent := f.newParent(rule.Parent, previous, scope.FullAccess)
+	parent := newParent(previous, scope.FullAccess)
 	if slices.ContainsFunc(references, func(reference scope.Reference) bool {
 		return !bytes.Equal(reference.Key, references[0].Key) || rule.IsAmbiguous(row, reference, references) || !rule.IsChildOf(row, reference, parent)
 	}) {

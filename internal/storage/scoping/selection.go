@@ -89,7 +89,7 @@ func (s *Selector) selectRecord(rule *scope.Rule, key, stored []byte, needsValue
 			partialRows = append(partialRows, row)
 		}
 		if len(rule.Children) > 0 && s.isShown(rule.Table, row) {
-			selection.parents = append(selection.parents, parentKey{string(presentKey), s.newParent(rule, row, access).GetFingerprint()})
+			selection.parents = append(selection.parents, parentKey{string(presentKey), newParent(row, access).GetFingerprint()})
 		}
 	}
 	isHeld := len(selection.Members) > 0 || s.isOwnedKey(rule, record) || s.hasMarkerOfScope(rule, record)

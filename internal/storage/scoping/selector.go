@@ -9,7 +9,6 @@ import (
 	"cmp"
 	"slices"
 
-	"meshdb/internal/model/causal"
 	"meshdb/internal/model/commit"
 	"meshdb/internal/model/merge"
 	"meshdb/internal/model/schema"
@@ -316,7 +315,7 @@ func (s *Selector) findParent(rule *scope.Rule, presentKey []byte) *scope.Parent
 	}
 	if parent == nil {
 		if row := s.loadShownRow(rule.Table, id.Key); row != nil {
-			parent = s.newParent(rule, row, s.findAccess(rule, row))
+			parent = newParent(row, s.findAccess(rule, row))
 		}
 	}
 	if len(s.parents) >= maxCachedParentCount {
@@ -327,7 +326,7 @@ func (s *Selector) findParent(rule *scope.Rule, presentKey []byte) *scope.Parent
 }
 
 // newParent returns nil unless row, which is shown, is a member.
-func (s *Selector) newParent(rule *scope.Rule, row *merge.Row, access scope.Access) *scope.Parent {
+func newParent(row *merge.Row, access scope.Access) *scope.Parent {
 	if !access.IsMember {
 		return nil
 	}
@@ -335,32 +334,5 @@ func (s *Selector) newParent(rule *scope.Rule, row *merge.Row, access scope.Acce
 	if row.MayHaveUncertainChildren() {
 		parent.Row = row
 	}
-	if rule.HasUnenforcedChild() {
-		parent.ReuseClock = s.findReuseClock(rule.Table, row)
-	}
 	return parent
-}
-
-// findReuseClock returns scope.Parent.ReuseClock for row, of table. An earlier row whose deletion records a root value of the scope, as after a REPLACE, does not count.
-func (s *Selector) findReuseClock(table *schema.Table, row *merge.Row) (clock causal.Clock) {
-	key := row.GetKey(row.BirthKey)
-	if !bytes.Equal(key, row.BirthKey) {
-		if len(s.loadRecord(table, string(key)).Versions) == 0 {
-			return 0
-		}
-		return row.GetKeyRank().Clock
-	} else if row.GetGeneration() == 0 {
-		return 0
-	}
-	for _, version := range s.loadRecord(table, string(key)).Versions {
-		isOutsidePresence := version.Column == commit.PresenceColumn && (s.Membership == nil || !s.hasAnyValue(scope.ReadOwner(&version).RootValues))
-		if version.Generation < row.GetGeneration() && (isOutsidePresence || version.Column == commit.KeyColumn) {
-			clock = max(clock, version.Clock)
-		}
-	}
-	// An earlier row that has another key now can have been written since.
-	for _, version := range row.Versions {
-		clock = min(clock, version.Clock)
-	}
-	return clock
 }

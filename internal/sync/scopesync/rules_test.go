@@ -266,30 +266,3 @@ INSERT INTO visits VALUES (21, 2, 1, 'fever')`)
 	requireNoSecret(t, laptop)
 	assert.Equal(t, []string{"Ada", "Eve", "cough", "fever", "latex"}, laptop.Run(listNotes))
 }
-
-func TestReusedKeyBringsNoChildThatWasWrittenWithoutConstraint(t *testing.T) {
-	const insertOwnVisit = ";\nINSERT INTO visits VALUES (23, 2, 1, 'fever')"
-	const reuseKey = "DELETE FROM patients WHERE id = 2;\nINSERT INTO patients VALUES (2, 1, NULL, 'Eve')" + insertOwnVisit
-	for _, script := range []string{
-		reuseKey,
-		reuseKey + ";\nUPDATE patients SET clinic = 1, chart = 'N2', name = 'Eva' WHERE id = 2",
-		reuseKey + ";\nREPLACE INTO patients VALUES (2, 1, 'N2', 'Eva')",
-		"INSERT INTO visits VALUES (23, 1, 1, 'fever');\nREPLACE INTO patients VALUES (1, 1, 'N1', 'Ida');\nREPLACE INTO patients VALUES (1, 1, 'N1', 'Ada')",
-		"UPDATE patients SET id = 8 WHERE id = 2;\nINSERT INTO patients VALUES (2, 1, NULL, 'Eve')" + insertOwnVisit + ";\nUPDATE patients SET id = 9 WHERE id = 8",
-		"UPDATE patients SET id = 8 WHERE id = 2;\nINSERT INTO patients VALUES (2, 1, NULL, 'Eve')" + insertOwnVisit,
-		"INSERT INTO patients VALUES (3, 1, NULL, 'Eve');\nDELETE FROM patients WHERE id = 2;\nUPDATE patients SET id = 2 WHERE id = 3" + insertOwnVisit,
-		"INSERT INTO visits VALUES (23, 9, 1, 'fever');\nINSERT INTO patients VALUES (9, 1, NULL, 'Eve')",
-		"INSERT INTO patients VALUES (3, 1, NULL, 'Eve');\nINSERT INTO visits VALUES (23, 9, 1, 'fever');\nUPDATE patients SET id = 9 WHERE id = 3",
-	} {
-		t.Run(script, func(t *testing.T) {
-			server, laptop := newClinic(t)
-			server.Run("ALTER TABLE visits DROP FOREIGN KEY visit_patient;\nDELETE FROM visits WHERE id = 20;\nINSERT INTO visits VALUES (22, 2, 1, 'secret note')")
-			laptop.Sync(server)
-			server.Run(script)
-			laptop.Sync(server)
-			requireNoSecret(t, laptop)
-			assert.Equal(t, []string{"fever"}, laptop.Run("SELECT note FROM visits WHERE id > 20"))
-			laptop.RequireScopeOf(server)
-		})
-	}
-}

@@ -6,12 +6,13 @@ from nodes import sync_checked
 from queries import try_statement
 
 
-def compare_shared_totals(procedure_body: str) -> None:
-    """Report whether totals.total keeps the server's result of procedure_body after a laptop has tried to run it."""
+def compare_shared_totals(procedure_body: str, *setup: str) -> None:
+    """Report whether totals.total keeps the server's result of procedure_body after a laptop has tried to run it. The server first runs setup."""
     server = create_clinic_server(
         "CREATE TABLE totals (id INT PRIMARY KEY, total INT)",
         "INSERT INTO totals VALUES (1, 0)",
         "CALL mesh_set_scope_table('totals', 'shared')",
+        *setup,
         f"CREATE PROCEDURE refresh_total() BEGIN {procedure_body} END",
     )
     laptop = create_north_laptop(server)
