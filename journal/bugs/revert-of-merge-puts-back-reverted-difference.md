@@ -12,4 +12,4 @@ last values of earlier commits nor the removed terms of a row that the merge ret
 
 **Cost.** None known.
 
-**Test.** `merge_revert_keeps_difference_that_branch_reverted.py`, and `TestSumRevertRegressions`.
+**Test.** `merge_revert_keeps_difference_that_branch_reverted.py`, the policies tester's `sum_revert_of_merge_keeps_difference_of_branch.py`, and `TestSumRevertRegressions`.

@@ -209,7 +209,7 @@ func (b *writeBuilder) markReplacedValues(column *schema.Column, write *commit.W
 	if column.Policy != schema.PolicyMax {
 		return
 	}
-	var replaced, inherited ReferenceMarks
+	var replaced, hidden, inherited ReferenceMarks
 	var mergedClock causal.Clock
 	for _, version := range b.row.getCurrentRegister(column) {
 		if !slices.Contains(b.operation.Supersedes, version.GetReference()) {
@@ -219,10 +219,15 @@ func (b *writeBuilder) markReplacedValues(column *schema.Column, write *commit.W
 		isCopy := (version.Kind == commit.KindRevert || version.Kind == commit.KindResolution || version.hasSubject(undoneSubject)) && !column.OnUpdate.IsSet()
 		if isCopy || compareValues(column, &version, &Version{Value: write.Value}) > 0 {
 			replaced = append(replaced, version.markOrigin(replacedSubject))
+		} else if version.isSettledWrite(column) {
+			hidden = append(hidden, version.markOrigin(replacedSubject))
 		}
 		if isCopy { // the discarded value can already name the origin; see mayHaveLoweredSince
 			replaced = append(replaced, commit.Mark{Subject: replacedSubject, Identity: getCommitMark(version.Dot).Identity})
 		}
+	}
+	if len(replaced) > 0 { // a revert writes the hidden values again with the greatest; see listSettledValues
+		inherited = append(inherited, hidden...)
 	}
 	if len(replaced)+len(inherited) > 0 {
 		write.Marks = ReferenceMarks(write.Marks.GetList()).withLatestMarks(replacedSubject, append(replaced, inherited...))

@@ -248,12 +248,16 @@ func (p *Planner) restoreCell(column *schema.Column, removed *Row, deleter causa
 	case column.Drop != nil:
 		p.restoreDroppedCell(column, removed, deleter)
 	case p.isGreatestToRestore(column, prior):
-		greatest := *findGreatest(column, prior)
+		settled := listSettledValues(column, prior)
+		greatest := settled[0]
 		p.demoteVersions(column, func(version Version) bool {
 			return version.Priority != commit.Pending && p.wasInConflictWith(column, &version, &greatest)
 		})
 		greatest.Marks = commit.NewMarks(greatest.getMarks().addMarks(commit.Mark{Subject: greatestSubject}))
 		p.rewrite(greatest, p.getRestorePriority(column.ID))
+		if len(settled) > 1 {
+			p.writeValues(column, settled[1:], commit.Pending)
+		}
 	default:
 		p.writeAboveLosers(column, prior, func(version *Version) bool {
 			return !slices.Contains(editors, version.Dot) && (removed.hasReturnedAbove(version) || p.hadLostTo(column, version, &prior[0]))

@@ -122,17 +122,26 @@ func (p *Planner) reinstateUndoneWrites(column *schema.Column, target *rowEffect
 	if target.Kind != commit.KindRevert && target.Kind != commit.KindMerge || len(target.Written.GetPresence()) > 0 {
 		return nil
 	}
+	// If the row is deleted and still has the version of target, withdrawing that undoes it. A reinstated write would keep the delete conflict open.
+	if register := p.getCell(column); p.row.IsDeleted() && slices.ContainsFunc(register, func(version Version) bool { return p.isExpected(&version) }) &&
+		(column.OnUpdate.IsSet() || !slices.ContainsFunc(register, func(version Version) bool { return !p.isExpected(&version) })) {
+		return nil
+	}
 	timeline := p.getTimeline()
 	for _, written := range target.Written.GetRegister(column.ID) {
-		marks := written.getMarks().SelectSubject(undoneSubject) // the first is that of target
-		for index := 0; index < len(timeline.records) && len(marks) > 0; index++ {
+		// Of the writes that written names, target undid the latest. If it undid the others too, that one had replaced them.
+		var latest *Version
+		for index := 0; index < len(timeline.records) && written.hasSubject(undoneSubject); index++ {
 			superseded, _ := timeline.readSuperseded(timeline.records[index].By.Dot)
 			for _, version := range selectGeneration(superseded.GetRegister(column.ID), p.generation) {
-				if version.markOrigin(undoneSubject) == marks[0] && version.Generation == p.generation && !hasOrigin(undone, version.GetOrigin()) {
-					version.Priority = commit.Pending // it had been replaced, so it hid no remaining version
-					undone = append(undone, version)
+				if written.namesOrigin(undoneSubject, &version) && version.Generation == p.generation && (latest == nil || version.isLaterThan(latest)) {
+					latest = &version
 				}
 			}
+		}
+		if latest != nil && !hasOrigin(undone, latest.GetOrigin()) {
+			latest.Priority = commit.Pending // it had been replaced, so it hid no remaining version
+			undone = append(undone, *latest)
 		}
 	}
 	p.removeHighest(column, len(p.getCell(column)), func(version Version) bool {
