@@ -223,17 +223,17 @@ func (r *replica) changeSchema() {
 	}
 }
 
-// isChildOfReusedKey reports whether opened is the conflict of a foreign key that after has moved from a primary key, under which the child's
-// parent is not the first row. The new parent table can have the copy of an earlier one. This also allows the needless conflict
-// of test/knownbugs/testdata/open/moved_rows/second_foreign_key_opens_conflict.py.
+// isChildOfReusedKey reports whether opened is the needless conflict of test/knownbugs/testdata/open/moved_rows/second_foreign_key_opens_conflict.py:
+// the commit adds a second foreign key to the child's columns, both parents are shown, and the first is not the first row with its key.
 func isChildOfReusedKey(before, after *reference.State, opened reference.Conflict) bool {
 	key := findForeignKey(after, opened)
-	if key == nil || !key.HasMoved() {
+	if key == nil || !key.HasMoved() || findForeignKey(before, opened) != nil || key.Parent == nil || key.ParentIndex != key.Parent.Primary {
 		return false
 	}
 	former := key.FormerTargets[len(key.FormerTargets)-1]
-	first := reference.RowID{Table: former.Table, Key: opened.Value}
-	return former.IsPrimaryKey && len(before.Holders[first]) > 0 && before.Holders[first][0] != first
+	first, second := reference.RowID{Table: former.Table, Key: opened.Value}, reference.RowID{Table: key.Parent.ID, Key: opened.Value}
+	return former.IsPrimaryKey && former.DropClock == causal.MaxClock && len(after.Holders[second]) > 0 &&
+		len(before.Holders[first]) > 0 && before.Holders[first][0] != first
 }
 
 // isFormerOrphan reports whether opened is the conflict of a foreign key that dot has added again, and the child was an orphan at its drop and has
