@@ -246,7 +246,7 @@ func (l termList) markInnerReverts(changed *term) ReferenceMarks {
 }
 
 // invertChange cancels the updates that the commit of changed has added or put back, or puts back those that it has cancelled.
-// If the added updates are cancelled already, it repeats that state; see isRedundantRevert.
+// If the updates that it added, or put back as a merge, are cancelled already, it repeats that state; see isRedundantRevert.
 func (p *Planner) invertChange(column *schema.Column, changed *term, group uint64, marks ReferenceMarks, priority commit.Priority) {
 	inverse := *changed
 	if changed.kind == termUpdate {
@@ -259,7 +259,8 @@ func (p *Planner) invertChange(column *schema.Column, changed *term, group uint6
 	isRedundant := false
 	if held := decodeTerms(p.listKnownTerms(column)).findState(&inverse); held != nil && held.revision >= inverse.revision {
 		isRedundant = held.revision%2 != inverse.revision%2 // another revert has done so
-		if isRedundant && (changed.kind != termUpdate || held.version.isDrafted() || !p.row.IsShown()) {
+		addsUpdates := changed.kind == termUpdate || changed.revision%2 == 0 && changed.version.Kind == commit.KindMerge
+		if isRedundant && (!addsUpdates || held.version.isDrafted() || !p.row.IsShown()) {
 			return
 		}
 		if inverse.revision = held.revision; isRedundant || held.version.isDrafted() && held.version.Origin.IsZero() && held.updateCount > 0 {
