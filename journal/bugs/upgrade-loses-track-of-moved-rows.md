@@ -81,17 +81,18 @@ The goal of no silent loss is not met. In these stores, of all the sets, no conf
 |---|---|---|
 | 50074, 39471 | The commits of format 3 show a deleted row once they meet: after a concurrent `restore`, or after two equal moves. In 39471 the conflict of the old key stays open. | Every commit involved is of format 3, and a store that already has them all must show the same after its upgrade. |
 | 51179, 54778 | A merge of format 3 omitted a row that its branch had inserted and deleted. `keep` of the parent does not return it, or a restored branch inserts it again. | No node ever had a trace of the row. |
+| 51322 | A refresh of format 3 lost a branch's deletion of a swapped row. The merge deletes its child. | The branch holds only the child's deletion, which equals a direct one. |
 | 52918, 55208, 58357 | A resolution kept a row without repeating its values, and a concurrent `delete` of its conflict removes it. | The author of that `delete` had listed the row's values. In 52918 format 3 wrote that resolution. In the others a conflict without the values stays open. |
 | 53463 | Competing moves left a row under two keys, and a resolution kept both. A concurrent key update changes one. | The resolution has made them two rows. |
 
-Store 51322 is [fixed](format-3-refresh-loses-deletion-of-parent.md). Five others were shrunk again, and none had an attempt, for lack of time:
+A rule for store 51322 was [undone](format-3-refresh-loses-deletion-of-parent.md). Five others were shrunk again, and none had an attempt, for lack of time:
 
 - 50074 needs only a sync after the upgrade, so no request can be refused. A rule must be in the frozen reader, and relate a `restore` under one key to a merged deletion under another.
 - In 54778 the restored node merges its branch before its first sync. It then has the same disk and request as if the lost copy had never deleted the row, and that merge must open no conflict. The lost copy's merge
   arrives later, without an operation on the row. Only the two merges' settings show the overlap, as in the known issue of restored branches. A rule on their arrival is not excluded.
 - In 39471, 52918 and 55208 the loss first shows in a sync too.
 
-Of 200 further stores from seed 71,000, one fails with and without that fix: 71105 shows a child under a parent that nobody gave it. It is not traced.
+Of 200 further stores from seed 71,000, one fails with and without that rule: 71105 shows a child under a parent that nobody gave it. It is not traced.
 
 In these a conflict is open, or holds the values:
 

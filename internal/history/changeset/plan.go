@@ -88,9 +88,6 @@ func (s *ChangeSet) BuildPlan(ctx context.Context, view *store.View) (_ *Plan, e
 		err = plan.contestCopies(ctx)
 	}
 	if err == nil {
-		err = plan.keepChildrenOfMovedParents()
-	}
-	if err == nil {
 		err = plan.applyForeignKeys(ctx)
 	}
 	if err == nil {

@@ -69,8 +69,6 @@ type plannedRow struct {
 	deletedCopySources []uint32
 	// doubtedSubjects is the result of listDoubtedSubjects.
 	doubtedSubjects []uint32
-	// movedParents is the result of listMovedParents.
-	movedParents []parentRow
 	keyClaim
 }
 
@@ -153,9 +151,6 @@ func (p *recordPlanner) addRow(drafted draftedRow) (err error) {
 		if row.parents, err = p.listNeededParents(drafted); err == nil {
 			row.doubtedSubjects, err = p.listDoubtedSubjects(drafted)
 		}
-	}
-	if row.wasLive && !row.isLive && drafted.HasLegacyCarrier {
-		row.movedParents, err = p.listMovedParents(drafted)
 	}
 	if err == nil && len(p.childKeys) > 0 && (row.wasLive && !row.isLive || len(row.causes) > 0) {
 		row.names, err = p.listNames(drafted)

@@ -136,7 +136,6 @@ func (p *Planner) mergeDeletedRow(change *branchRow) {
 	last, constraint, outcome := change.readLastValues(p.generation), p.getConstraint(), p.getOutcome()
 	for _, deletion := range change.deletions {
 		outcome.Causes = append(outcome.Causes, deletion.GetOrigin())
-		outcome.HasLegacyCarrier = outcome.HasLegacyCarrier || deletion.GetOrigin() == change.State.Carrier
 		p.recordMovedIdentity(&deletion)
 	}
 	outcome.LastValues = last.Versions

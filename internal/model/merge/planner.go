@@ -76,8 +76,6 @@ type RowOutcome struct {
 	DeletedCopySources []uint32
 	// IsPrivate is true for a row that a branch inserted and deleted.
 	IsPrivate bool
-	// HasLegacyCarrier is true if a refresh of formats 1 to 3 wrote one of the deletions, and so is its origin.
-	HasLegacyCarrier bool
 	// LastValues holds the branch's versions that its deletion removed, and Nulls the NULLs that the change writes.
 	LastValues, Nulls []Version
 	// KeyClaim is the highest key or live version that the change writes again, as its author wrote it.

@@ -169,7 +169,6 @@ func TestSavedStoreRegressions(t *testing.T) {
 		"key update competes with an unseen merged move":                    50355,
 		"key update competes with an unseen equal move":                     51193,
 		"insert under the destination of a move is no arrival":              51647,
-		"merge keeps the child of a parent whose deletion a refresh lost":   51322,
 		"revert of a move conflicts with the replacement of its copy":       52505,
 		"merged insert under the destination of a move is no arrival":       52589,
 		"row beside competing moves claims its key":                         52966,
@@ -209,7 +208,7 @@ func TestOpenSavedStoresStillFail(t *testing.T) {
 	t.Parallel()
 	for seed, kind := range map[uint64]intent.LossKind{
 		30527: intent.LostKeyUpdate, 33589: intent.LostDecision, 34572: intent.LostKeyUpdate, 35760: intent.WrongParent, 35789: intent.InexactUndo,
-		39352: intent.LostWrite, 39471: intent.WrongParent, 50074: intent.UndoneDeletion, 52918: intent.LostDecision,
+		39352: intent.LostWrite, 39471: intent.WrongParent, 50074: intent.UndoneDeletion, 51322: intent.MissingChild, 52918: intent.LostDecision,
 		54778: intent.UndoneDeletion, 55208: intent.LostWrite, 55918: intent.MissingChild, 71105: intent.WrongParent,
 	} {
 		require.Equal(t, []string{string(kind)}, continueSavedHistory(t, filepath.Join(sampleDirectory, "open"), seed, nil).FailureKinds, "seed %d", seed)

@@ -1,5 +1,5 @@
 """A branch of format 3 replaces two patients, which removes a visit. A refresh loses the deletion of its patient, whose key the node has swapped.
-After the upgrade, the merge removed the visit and left that patient, without a conflict for either.
+After the upgrade, the merge removes the visit and leaves that patient, without a conflict for either.
 
 The branch also deletes the visit of a patient who kept her key, which opens no conflict.
 """
