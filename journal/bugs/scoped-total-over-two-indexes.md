@@ -11,7 +11,6 @@
 
 **Cost.** Such a write is refused as it is without the second index.
 
-**Open regression.** A tester of the fix, a model, found that `(patient_id, drug) IN ((1, 7), (1, 8))` is refused for the laptop's own patient: each part is judged by its index, which is that of `drug`
-(`open/scoped_totals/allergy_check_with_row_list_is_refused.py`). `patient_id = 1 AND drug IN (7, 8)` works. The fix stays, since a silently wrong shared total is worse. There was no time to attempt an exemption.
+**Regression.** See [the refused check of a held owner](scoped-union-refuses-held-owner.md).
 
 **Test.** `TestWriteThatDependsOnOutsideRowsIsRefused`, `count_over_two_indexes_overwrites_shared_total.py`.

@@ -320,14 +320,44 @@ func (s *Scan) traceLookup(ctx *sql.Context, lookup sql.IndexLookup) error {
 		s.transaction.recordPrivateTableRead(s.table)
 		return cmp.Or(s.recordScopeRead(), s.recordCountedScan(ctx))
 	}
-	for _, part := range union.parts {
-		partScan, index := *s, part.Index.(*Index)
-		partScan.index, partScan.remaining = index.definition, index.getKeyRanges(ctx, part)
-		if err := partScan.traceLookup(ctx, part); err != nil {
+	for i, part := range union.parts {
+		if complete, err := s.findCompleteLookup(ctx, union.equalityLookups[i]); err != nil {
+			return err
+		} else if !complete.IsEmpty() {
+			part = complete
+		}
+		if err := s.copyForLookup(ctx, part).traceLookup(ctx, part); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// copyForLookup returns a copy of s with the index and key ranges of lookup.
+func (s *Scan) copyForLookup(ctx *sql.Context, lookup sql.IndexLookup) *Scan {
+	copied, index := *s, lookup.Index.(*Index)
+	copied.index, copied.remaining = index.definition, index.getKeyRanges(ctx, lookup)
+	return &copied
+}
+
+// findCompleteLookup returns the first of lookups whose key ranges all have coverageComplete, or an empty lookup.
+func (s *Scan) findCompleteLookup(ctx *sql.Context, lookups []sql.IndexLookup) (sql.IndexLookup, error) {
+	held, rule, err := s.transaction.provider.findScopeRule(s.source.GetView(), s.table.definition)
+	if rule == nil || rule.Positions == nil {
+		return sql.IndexLookup{}, err
+	}
+	for _, lookup := range lookups {
+		scan, coverage := s.copyForLookup(ctx, lookup), coverageComplete
+		for i := 0; i < len(scan.remaining) && coverage == coverageComplete; i++ {
+			if coverage, err = scan.findCoverage(held, rule, scan.remaining[i]); err != nil {
+				return sql.IndexLookup{}, err
+			}
+		}
+		if coverage == coverageComplete {
+			return lookup, nil
+		}
+	}
+	return sql.IndexLookup{}, nil
 }
 
 // recordScopeRead follows the opening of a scan.

@@ -45,6 +45,7 @@ const (
 	countCopy      = ";\nUPDATE drugs SET total = (SELECT COUNT(*) + 1 FROM copied)"
 	createWorkList = "CREATE TEMPORARY TABLE work (id INT PRIMARY KEY, patient INT) SELECT id, patient FROM visits WHERE note = 'cough';\n"
 	createStaged   = "CREATE TEMPORARY TABLE staged (v INT);\n"
+	indexVisits    = "CREATE INDEX by_note ON visits (note)"
 	insertVisit    = "INSERT INTO visits VALUES (11, 1, 1, 'new')"
 )
 
@@ -172,6 +173,13 @@ func TestWriteThatDependsOnOutsideRowsIsRefused(t *testing.T) {
 		{"", "UPDATE drugs SET total = (SELECT COUNT(*) FROM visits WHERE id = 10 OR drug = 2)"},
 		{"", "UPDATE drugs SET total = (SELECT COUNT(*) FROM visits WHERE id = 21 OR patient = 1)"},
 		{"", "UPDATE drugs SET total = (SELECT COUNT(*) FROM visits WHERE (patient, drug) IN ((1, 1), (2, 2)))"},
+		{indexVisits, "UPDATE drugs SET total = (SELECT COUNT(*) + 1 FROM visits WHERE patient = 1 AND drug = 1 OR drug = 2)"},
+		{indexVisits, "UPDATE drugs SET total = (SELECT COUNT(*) + 1 FROM visits WHERE patient = 1 AND drug = 1 OR patient = 2 AND drug = 2)"},
+		{indexVisits, "UPDATE drugs SET total = (SELECT COUNT(*) + 1 FROM visits WHERE patient = 1 AND drug = 1 OR patient IN (1, 2) AND drug = 2)"},
+		{indexVisits, "UPDATE drugs SET total = (SELECT COUNT(*) + 1 FROM visits WHERE patient = 1 AND drug = 1 OR patient >= 1 AND drug = 2)"},
+		{indexVisits, "UPDATE drugs SET total = (SELECT COUNT(*) + 1 FROM visits WHERE patient = 1 AND drug = 1 OR NOT (patient = 1) AND drug = 2)"},
+		{indexVisits, "UPDATE drugs SET total = (SELECT COUNT(*) + 1 FROM visits WHERE NOT (patient = 1 AND drug = 1 OR patient = 1 AND drug = 2))"},
+		{indexVisits, "UPDATE drugs SET total = (SELECT COUNT(*) + 1 FROM visits WHERE (patient, drug) NOT IN ((1, 1), (1, 2)))"},
 		{"", copyVisits + " WHERE id = 10 OR drug = 2" + countCopy},
 		{defineCursorLoop("SELECT id FROM visits WHERE id = 10 OR drug = 2", addOne, storeCount), callLoop},
 		{"CREATE PROCEDURE copy_value(INOUT n INT) SET n = n + 1", countVisits + "CALL copy_value(@n);\nUPDATE drugs SET total = @n"},
@@ -342,6 +350,9 @@ UNION ALL SELECT CONCAT_WS(' ', id, patient, note) FROM visits UNION ALL SELECT 
 			createWorkList + "INSERT INTO work VALUES (12, 1);\n" + callLoop},
 		{"", createStaged + "INSERT INTO staged VALUES (1);\nUPDATE visits JOIN staged ON drug = v SET note = 'listed' WHERE note = 'cough';\nUPDATE drugs JOIN staged SET total = v"},
 		{lowerStock[2:], createStaged + "INSERT INTO staged VALUES (11), (10);\nDELETE staged FROM staged JOIN visits ON id = v;\nINSERT INTO visits SELECT v, 1, 1, 'new' FROM staged"},
+		{indexVisits, "UPDATE drugs SET total = (SELECT COUNT(*) + 1 FROM visits WHERE (patient, drug) IN ((1, 1), (1, 2)))"},
+		{indexVisits, "UPDATE drugs SET total = (SELECT COUNT(*) + 1 FROM visits WHERE patient = 1 AND drug = 2 OR patient = 1 AND note = 'cough')"},
+		{indexVisits, "INSERT INTO visits SELECT 11, 1, 1, 'new' FROM DUAL WHERE NOT EXISTS (SELECT 1 FROM visits WHERE (patient, drug) IN ((1, 2), (1, 3)))"},
 		{"", copyVisits + " WHERE patient = 1" + countCopy},
 		{"", copyVisits + ";\nTRUNCATE copied;\nINSERT INTO copied SELECT id FROM drugs" + countCopy},
 		{"", createWorkList + "CREATE TEMPORARY TABLE copied SELECT id FROM drugs" + countCopy},

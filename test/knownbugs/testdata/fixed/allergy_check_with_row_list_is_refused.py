@@ -1,6 +1,6 @@
 """scopes.md, "Totals and absent rows": a write works if it reads a table by the owner key of a row that the node has.
 
-The check names only the laptop's own patient. Its plan is an index union whose parts use the index of drug, and the laptop refuses it.
+The check names only the laptop's own patient. Its plan is an index union whose parts use the index of drug, and the laptop refused it.
 CASE_CONTROL=1 writes the equivalent condition with AND.
 """
 
