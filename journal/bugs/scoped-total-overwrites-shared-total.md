@@ -92,6 +92,7 @@ The other open routes and refusals have these scripts in `open/scoped_totals`. E
 | `copy_column_named_like_key_overwrites_shared_total.py` | The same | The columns of a copy are matched by name. |
 | `copy_of_outer_join_overwrites_shared_total.py` | A tester of the seventh fix, a model | An equality in the `ON` of an outer join counts as a filter of its left table. |
 | `staged_handler_flag_overwrites_shared_total.py` | The same | A miss reaches a private table only through the search's own variables, not those of its handler. |
+| `copy_of_filtered_temporary_table_overwrites_shared_total.py` | The last tester, a model | After a joined `DELETE` or `UPDATE` of a temporary table, `recordPrivateTableRead` adds `partialUpdate` only to `unknown`, which `recordPrivateTableWrite` does not pass to a second table. |
 | `cursor_increments_overwrite_shared_total.py` | A reviewer, a model | The reset and increments above |
 | `copy_by_join_refuses_audited_prescription.py` | The laptops tester | An owner that a join fixes does not exempt a scan of another index. |
 | `missed_key_default_refuses_audited_prescription.py` | The same | A key that no node has looks like one of another scope. |

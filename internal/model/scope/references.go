@@ -9,6 +9,7 @@ import (
 	"meshdb/internal/model/causal"
 	"meshdb/internal/model/commit"
 	"meshdb/internal/model/merge"
+	"meshdb/internal/model/schema"
 	"meshdb/internal/model/value"
 )
 
@@ -87,7 +88,8 @@ func (r *Rule) IsAmbiguous(row *merge.Row, reference Reference, references []Ref
 }
 
 // hasUntaggedCollision reports whether references differ, and row has two inserts without a tag, as in formats 1 to 3, and evidence that they are
-// two entities: different values from those inserts, or from any writes to a column outside the reference. Nothing tells their later edits and children apart.
+// two entities: different values from those inserts, or from any writes to a column outside the reference that has no ON UPDATE.
+// Nothing tells their later edits and children apart.
 func (r *Rule) hasUntaggedCollision(row *merge.Row, references []Reference) bool {
 	if !slices.ContainsFunc(references, func(other Reference) bool { return !bytes.Equal(other.Key, references[0].Key) }) {
 		return false
@@ -98,9 +100,10 @@ func (r *Rule) hasUntaggedCollision(row *merge.Row, references []Reference) bool
 	}
 	for index := range row.Versions {
 		version := &row.Versions[index]
-		isReference := slices.ContainsFunc(r.Positions, func(position int) bool { return r.Table.Columns[position].ID == version.Column })
+		isSetByTransfer := slices.ContainsFunc(r.Positions, func(position int) bool { return r.Table.Columns[position].ID == version.Column }) ||
+			slices.ContainsFunc(r.Table.Columns, func(column *schema.Column) bool { return column.ID == version.Column && column.OnUpdate.IsSet() })
 		if version.Column != commit.PresenceColumn && slices.ContainsFunc(row.GetRegister(version.Column), func(other merge.Version) bool {
-			return !bytes.Equal(other.Value, version.Value) && (!isReference || slices.Contains(inserts, version.GetOrigin()) && slices.Contains(inserts, other.GetOrigin()))
+			return !bytes.Equal(other.Value, version.Value) && (!isSetByTransfer || slices.Contains(inserts, version.GetOrigin()) && slices.Contains(inserts, other.GetOrigin()))
 		}) {
 			return true
 		}
