@@ -138,7 +138,11 @@ func (d *Draft) restoreEditedCell(tombstone *Tombstone, column *schema.Column, e
 		d.supersedeCell(column)
 		d.writeValues(column, slices.Concat(edits, last), commit.Direct)
 	default:
-		d.writeValues(column, slices.Concat(edits, last), commit.Pending)
+		// Under max, a revert's value that yields to a later edit stays in their conflict. Its copy by a resolution would hide that edit.
+		repeated := slices.DeleteFunc(slices.Clone(edits), func(edit Version) bool {
+			return column.Policy == schema.PolicyMax && edit.Kind == commit.KindRevert && edit.mayBeReplaced(edits) && edit.competesWith(column, findGreatest(column, edits))
+		})
+		d.writeValues(column, slices.Concat(repeated, last), commit.Pending)
 	}
 }
 

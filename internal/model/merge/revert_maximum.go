@@ -134,7 +134,8 @@ func (p *Planner) reinstateUndoneWrites(column *schema.Column, target *rowEffect
 		for index := 0; index < len(timeline.records) && written.hasSubject(undoneSubject); index++ {
 			superseded, _ := timeline.readSuperseded(timeline.records[index].By.Dot)
 			for _, version := range selectGeneration(superseded.GetRegister(column.ID), p.generation) {
-				if written.namesOrigin(undoneSubject, &version) && version.Generation == p.generation && (latest == nil || version.isLaterThan(latest)) {
+				if written.namesOrigin(undoneSubject, &version) && version.Generation == p.generation && (latest == nil || version.isLaterThan(latest)) &&
+					!p.inheritsUndoneMark(&written, &version) {
 					latest = &version
 				}
 			}
@@ -148,6 +149,17 @@ func (p *Planner) reinstateUndoneWrites(column *schema.Column, target *rowEffect
 		return version.Priority == commit.Derived && slices.ContainsFunc(undone, func(write Version) bool { return version.namesOrigin(undoneSubject, &write) })
 	})
 	return undone
+}
+
+// inheritsUndoneMark reports whether an earlier copy of written, which another commit superseded, already named write as undone.
+func (p *Planner) inheritsUndoneMark(written, write *Version) bool {
+	timeline := p.getTimeline()
+	return slices.ContainsFunc(timeline.records, func(record Supersession) bool {
+		superseded, _ := timeline.readSuperseded(record.By.Dot)
+		return record.By.Clock < written.Clock && slices.ContainsFunc(superseded.GetRegister(written.Column), func(earlier Version) bool {
+			return earlier.GetOrigin() == written.GetOrigin() && earlier.namesOrigin(undoneSubject, write)
+		})
+	})
 }
 
 // undoesWrite reports whether the revert of the write that written repeats has put version back. Formats 1 to 4 did not mark that. A revert can
