@@ -11,3 +11,10 @@ The policies tester, a model, found these on running nodes. The scripts are in `
   ended with a wrong value after several such calls; neither was reduced.
 - **Undoing a revert under `max` opens a needless conflict on one node** after the reverts of two replaced writes. It passed before
   [reverts kept hidden writes](copy-of-max-cell-omits-hidden-writes.md), which is the likely cause. `max_undone_revert_opens_conflict_on_one_node.py`.
+
+A developer, a model, found two more with the final tester's fuzzer. Both pass on the build before the recent fixes of reverts under policies. No fix was tried: there was no time.
+
+- **`restore` shows a hidden write that was reverted in the deleted row**, without a conflict. Likely cause, from reading the code: `restoreEditedCell` repeats
+  the [hidden writes](copy-of-max-cell-omits-hidden-writes.md) of the tombstone, also one that a revert has undone since. `max_restore_shows_reverted_hidden_write.py`.
+- **Undoing a revert closes the conflict of another reverted value**, which the revert of a concurrent deletion had returned, and that value stays shown. Not traced.
+  `max_undone_revert_closes_conflict_of_reverted_value.py`.
