@@ -142,3 +142,5 @@ Earlier surveys under faults found 13 failures in 292 histories, 7 in 500, 1 in 
 | Seed | Fault |
 |---|---|
 | C 550136 | Two inserts of a visit had patients of one clinic, and the hidden insert's patient was deleted. Only a shown reference follows a deleted parent, so the laptop lacked that insert, and its new result was a conflict. Opening every such insert would repeat [a wrong patient](bugs/author-shows-collided-visit-under-other-patient.md); opening it beside a readable shown insert was not tried. |
+| C 950164 | A visit has colliding inserts under patients of two clinics. The scoped laptop shows it under its own patient, and the full one does not. Not traced; f602bef9 fails too. |
+| C 950391 | Only the scoped fleet has a `foreign_key` conflict, for a child whose author had not seen all inserts of its parent's key. Not traced; f602bef9 fails too. |

@@ -94,6 +94,9 @@ A rule for store 51322 was [undone](format-3-refresh-loses-deletion-of-parent.md
 
 Of 200 further stores from seed 71,000, one fails with and without that rule: 71105 shows a child under a parent that nobody gave it. It is not traced.
 
+The last survey, on f256dddd, had 3,000 new stores of each format from seed 61,000,000. None of format 4 failed. Of format 3, nine gained a `foreign_key` conflict at the upgrade, and five fail silently:
+61000867, 61000907 and 61001265 undo a deletion, and 61002572 and 61002607 lack a child or its reference after `restore`. They fail on f602bef9 too. They are shrunk but not traced, so their cause can be another.
+
 In these a conflict is open, or holds the values:
 
 | Stores | Reading | Why it has no rule |

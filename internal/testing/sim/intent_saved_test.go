@@ -210,6 +210,8 @@ func TestOpenSavedStoresStillFail(t *testing.T) {
 		30527: intent.LostKeyUpdate, 33589: intent.LostDecision, 34572: intent.LostKeyUpdate, 35760: intent.WrongParent, 35789: intent.InexactUndo,
 		39352: intent.LostWrite, 39471: intent.WrongParent, 50074: intent.UndoneDeletion, 51322: intent.MissingChild, 52918: intent.LostDecision,
 		54778: intent.UndoneDeletion, 55208: intent.LostWrite, 55918: intent.MissingChild, 71105: intent.WrongParent,
+		61000867: intent.UndoneDeletion, 61000907: intent.UndoneDeletion, 61001265: intent.UndoneDeletion, 61002572: intent.MissingChild,
+		61002607: intent.MissingChild,
 	} {
 		require.Equal(t, []string{string(kind)}, continueSavedHistory(t, filepath.Join(sampleDirectory, "open"), seed, nil).FailureKinds, "seed %d", seed)
 	}

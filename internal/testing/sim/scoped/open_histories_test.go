@@ -12,6 +12,8 @@ import (
 // The seeds are those of journal/scope-simulator.md. A child process runs each, because a history reports through its testing.T.
 func TestOpenScopedHistoriesStillFail(t *testing.T) {
 	requireFailures(t, "TestScopedAndFullLaptopsGiveEqualResults", `only in the scoped fleet: foreign_key\|results\|\[1144\]`, 550136)
+	requireFailures(t, "TestScopedAndFullLaptopsGiveEqualResults", `only in the scoped fleet: foreign_key\|results\|\[1217\]`, 950391)
+	requireFailures(t, "TestScopedAndFullLaptopsGiveEqualResults", `does not contain "visits\|\[1064\]"`, 950164)
 }
 
 func requireFailures(t *testing.T, testName, outputPattern string, seeds ...int) {
