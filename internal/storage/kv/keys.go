@@ -10,7 +10,7 @@ import (
 )
 
 // FormatVersion numbers the layout of keys and values. store.Open migrates an older one.
-const FormatVersion = 5
+const FormatVersion = 6
 
 // Space is a contiguous range of keys: a kind byte, an 8-byte ID, and then a suffix. Outside this file,
 // "key" means the suffix.
