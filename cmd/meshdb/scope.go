@@ -29,7 +29,7 @@ Run the changes on an administrator, "pin" and "unpin" on any full node, and "fe
 	command.AddCommand(
 		newClientCommand(&cobra.Command{Use: "list --data DIR", Short: "List the tables' rules, the scopes and their pins"}, listScopes),
 		newScopeChangeCommand(scopeadmin.SetRoot, "TABLE COLUMN", "Name the column that assigns rows to scopes"),
-		newScopeChangeCommand(scopeadmin.SetTable, "TABLE FOREIGN_KEY|shared|full_only", "Make a table follow a foreign key, or be in every scope or none"),
+		newScopeChangeCommand(scopeadmin.SetTable, "TABLE FOREIGN_KEY|shared|shared_writable|full_only", "Make a table follow a foreign key, or be in every scope or none"),
 		newScopeChangeCommand(scopeadmin.SetValues, "SCOPE VALUES", "Create or change a scope, from a JSON array of the root column's values"),
 		newScopeChangeCommand(scopeadmin.AssignMember, "MEMBER SCOPE", "Give a scoped member another scope, from its next sync"),
 		newScopeChangeCommand(scopeadmin.SetAccounts, "SCOPE ACCOUNTS", "Limit the logins on a scope's nodes to a JSON array of accounts; null allows all"),

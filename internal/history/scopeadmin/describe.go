@@ -126,6 +126,8 @@ func listTableRules(rules *scope.Rules) []TableRule {
 			described := TableRule{Database: database.Name, Table: table.Name, Rule: rule.Kind, Note: strings.Join(rules.ListNotes(rule), "; "), table: table}
 			if rule.OwnerKey != nil {
 				described.OwnerKey = rule.OwnerKey.Name
+			} else if rule.IsWritable {
+				described.Rule = scope.SharedWritable
 			}
 			listed = append(listed, described)
 		}

@@ -73,10 +73,12 @@ func (p *planner) planTableRule() error {
 	}
 	rule := &scope.TableRule{Table: scope.NewTableReference(table), Kind: scope.Kind(strings.ToLower(p.Rule))}
 	p.change.Table, p.defaultMessage = rule, fmt.Sprintf("Set the scope rule of %s to %s", table.Name, p.Rule)
-	if rule.Kind != scope.KindShared && rule.Kind != scope.KindFullOnly {
+	if rule.Kind == scope.SharedWritable {
+		rule.Kind, rule.IsWritable = scope.KindShared, true
+	} else if rule.Kind != scope.KindShared && rule.Kind != scope.KindFullOnly {
 		key := table.GetForeignKey(p.Rule)
 		if key == nil {
-			return newArgumentError("table %s has no foreign key %q; expected the name of one, 'shared' or 'full_only'", table.Name, p.Rule)
+			return newArgumentError("table %s has no foreign key %q; expected the name of one, 'shared', 'shared_writable' or 'full_only'", table.Name, p.Rule)
 		} else if !scope.CanOwnRows(key) {
 			return newArgumentError("foreign key %s cannot be an owner key: it must refer to a whole primary key, by columns that are not generated", key.Name)
 		}

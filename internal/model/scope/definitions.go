@@ -90,6 +90,8 @@ type TableRule struct {
 	Kind  Kind           `json:"kind"`
 	// Columns are those of the owner key, if Kind is KindOwned.
 	Columns []schema.ColumnReference `json:"columns,omitempty"`
+	// IsWritable lets scoped nodes update and delete the rows of a KindShared table. Version 5 ignores it.
+	IsWritable bool `json:"writable,omitzero"`
 }
 
 // Values creates or changes a scope.

@@ -87,7 +87,8 @@ func (l lineage) followReference(reference TableReference, columns []schema.Colu
 // boundRule is a TableRule, bound to the table that has it now.
 type boundRule struct {
 	binding
-	kind Kind
+	kind       Kind
+	isWritable bool
 }
 
 // bindTableRules returns the rule that each live table has or inherits, and for a note the shared table whose rule a table has not inherited.
@@ -109,7 +110,7 @@ func (l lineage) bindTableRules(rules []TableRule, leadsToRoot func(*schema.Tabl
 			return true
 		})
 		if len(chain) > 0 && !slices.ContainsFunc(chain[1:], func(next binding) bool { return hasOwnRule(next.table) }) {
-			bound[chain[len(chain)-1].table] = boundRule{chain[len(chain)-1], rule.Kind}
+			bound[chain[len(chain)-1].table] = boundRule{chain[len(chain)-1], rule.Kind, rule.IsWritable}
 		}
 	}
 	// The copy of a full_only table has its rows before the drop.
@@ -118,7 +119,7 @@ func (l lineage) bindTableRules(rules []TableRule, leadsToRoot func(*schema.Tabl
 	restrictSuccessors = func(table *schema.Table, firstNameIndex int) {
 		for _, succession := range l.listSuccessions(table, firstNameIndex) {
 			if next := succession.Next; !hasOwnRule(next) && !isRestricted[next] {
-				isRestricted[next], bound[next] = true, boundRule{binding{table: next}, KindFullOnly}
+				isRestricted[next], bound[next] = true, boundRule{binding: binding{table: next}, kind: KindFullOnly}
 				restrictSuccessors(next, 0)
 			}
 		}

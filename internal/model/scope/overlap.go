@@ -47,6 +47,9 @@ func combineHeads(heads []Change) (combined Change, dispute string) {
 	if combined.Accounts != nil {
 		combined.Accounts = &Accounts{combined.Accounts.Scope, combined.Accounts.Names, uniteAccountKeys(heads)}
 	}
+	if combined.Table != nil && slices.ContainsFunc(heads, func(head Change) bool { return !head.Table.IsWritable }) {
+		combined.Table = &TableRule{Table: combined.Table.Table, Kind: combined.Table.Kind, Columns: combined.Table.Columns}
+	}
 	isValid := slices.ContainsFunc(heads, func(head Change) bool { return !head.IsVoid })
 	isAgreed := !slices.ContainsFunc(heads, func(head Change) bool { return !head.decidesAs(combined) })
 	if isValid && isAgreed {
@@ -87,7 +90,7 @@ func uniteAccountKeys(heads []Change) (keys []string) {
 	return keys
 }
 
-// decidesAs reports whether c and other, which have one key, have the same effect.
+// decidesAs reports whether c and other, which have one key, give scopes the same rows and accounts.
 func (c Change) decidesAs(other Change) bool {
 	switch {
 	case c.Root != nil:

@@ -52,3 +52,14 @@ func TestAssignmentIsOnlyForItsCredentials(t *testing.T) {
 		assert.Equal(t, [][]string{{"east", "east", ""}, {"", "", ""}}[clock], listScopes())
 	}
 }
+
+func TestTableIsWritableOnlyIfEveryConcurrentRuleAllowsIt(t *testing.T) {
+	for _, flags := range [][2]bool{{true, true}, {true, false}, {false, true}} {
+		definitions := NewDefinitions([]Change{
+			{Clock: 1, SeenClocks: []causal.Clock{}, Table: &TableRule{Kind: KindShared, IsWritable: flags[0]}},
+			{Clock: 2, SeenClocks: []causal.Clock{}, Table: &TableRule{Kind: KindShared, IsWritable: flags[1]}},
+		})
+		assert.Equal(t, []TableRule{{Kind: KindShared, IsWritable: flags[0] && flags[1]}}, definitions.Tables, flags)
+		assert.Empty(t, definitions.Disputes)
+	}
+}

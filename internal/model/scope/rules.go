@@ -23,10 +23,15 @@ const (
 	KindLocal    Kind = "local"
 )
 
+// SharedWritable is the users' name for KindShared with IsWritable. No rule has it as its Kind.
+const SharedWritable Kind = "shared_writable"
+
 // Rule is the rule of one table.
 type Rule struct {
 	Table *schema.Table
 	Kind  Kind
+	// IsWritable is that of the TableRule.
+	IsWritable bool
 	// Positions has the root's scope column, or the columns of OwnerKey.
 	Positions []int
 	// OwnerKey and Parent are set for KindOwned. The constraint can be dropped.
@@ -114,7 +119,7 @@ func NewRules(catalog *schema.Catalog, definitions *Definitions) *Rules {
 		}
 		switch override := bound[rule.Table]; override.kind {
 		case KindShared:
-			rule.Kind = KindShared
+			rule.Kind, rule.IsWritable = KindShared, override.isWritable
 		case KindFullOnly:
 		default:
 			choice := graph.chooseOwnerKey(rule.Table, override)

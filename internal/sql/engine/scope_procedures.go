@@ -25,7 +25,7 @@ var (
 
 func init() {
 	addScopeProcedure(scopeadmin.SetRoot, "table, column", scopeRuleColumns)
-	addScopeProcedure(scopeadmin.SetTable, "table, foreign key | 'shared' | 'full_only'", scopeRuleColumns)
+	addScopeProcedure(scopeadmin.SetTable, "table, foreign key | 'shared' | 'shared_writable' | 'full_only'", scopeRuleColumns)
 	addScopeProcedure(scopeadmin.SetValues, "name, values", scopeRuleColumns)
 	addScopeProcedure(scopeadmin.AssignMember, "member, name", scopeRuleColumns)
 	addScopeProcedure(scopeadmin.SetAccounts, "name, accounts", scopeCommitColumns)

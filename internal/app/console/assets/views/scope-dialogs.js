@@ -12,6 +12,7 @@ const ruleEffects = {
   root: 'The rows with the scope’s values',
   owned: 'The rows whose parent it holds',
   shared: 'All rows',
+  shared_writable: 'All rows, which it can also change',
   full_only: 'No rows',
   local: 'Its own node-local rows',
 };

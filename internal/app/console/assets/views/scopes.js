@@ -21,7 +21,7 @@ const changeForms = [
   },
   {
     operation: 'set-table', procedure: 'mesh_set_scope_table', label: 'Set the rule', effect: evictionEffect,
-    fields: [['table_name', 'Table', 'drugs'], ['rule', 'shared, full_only or a foreign key', 'shared']],
+    fields: [['table_name', 'Table', 'drugs'], ['rule', 'shared, shared_writable, full_only or a foreign key', 'shared']],
   },
   {
     operation: 'set', procedure: 'mesh_set_scope', label: 'Set the scope', effect: evictionEffect,
