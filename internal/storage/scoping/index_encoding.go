@@ -122,6 +122,8 @@ type Change struct {
 	Fingerprint uint64
 	// LastSequence is that of the first cursor which includes the change. It is zero in a whole copy.
 	LastSequence uint64
+	// Stored, unless nil, is the value that the view stores at the key.
+	Stored []byte
 }
 
 func (c *Change) appendTo(buffer []byte) []byte {

@@ -192,19 +192,6 @@ func AcquireDefinitions(source *store.Store, getDefinitions func() (*scope.Defin
 	}
 }
 
-// Delta is what a scoped node lacks of a Membership, whose View the caller releases.
-type Delta struct {
-	*Membership
-	Cursor scope.Cursor
-	// Earlier has a cursor of each earlier process from that of the requested cursor on. The view includes their bases.
-	Earlier []scope.Cursor
-	// IsWhole is true if Changes has every record that the scope holds, and the node must evict all others.
-	IsWhole bool
-	// Changes is ordered by table and key. It has all changes after AfterSequence, which is at most that of the requested cursor.
-	Changes       []Change
-	AfterSequence uint64
-}
-
 // ListChanges brings the index of the named scope up to date, and returns the changes after cursor, or else the whole scope.
 func (x *Indexer) ListChanges(ctx context.Context, name string, cursor scope.Cursor) (delta Delta, _ error) {
 	definitions, err := x.getDefinitions()
@@ -228,7 +215,7 @@ func (x *Indexer) ListChanges(ctx context.Context, name string, cursor scope.Cur
 		} else {
 			delta.Changes, delta.AfterSequence, err = used.listChanges(cursor.Sequence)
 		}
-		if err = cmp.Or(err, ctx.Err()); err != nil {
+		if delta.EstimatedChangeCount, err = len(delta.Changes), cmp.Or(err, ctx.Err()); err != nil {
 			delta.View.Release()
 		}
 		return err
@@ -237,4 +224,17 @@ func (x *Indexer) ListChanges(ctx context.Context, name string, cursor scope.Cur
 		return Delta{}, fmt.Errorf("indexing scope %s: %w", name, err)
 	}
 	return delta, nil
+}
+
+// WarmIndex builds the index of the named scope in the background, or keeps it from expiring, as a request of a node would.
+func (x *Indexer) WarmIndex(name string) {
+	x.runLater(0, func() error {
+		return x.useIndex(x.lifetime, name, func(used *index) error {
+			membership, err := used.refresh(x.lifetime, x.store.GetAge())
+			if err == nil {
+				membership.View.Release()
+			}
+			return err
+		})
+	})
 }

@@ -1,13 +1,11 @@
 package scoping
 
 import (
-	"cmp"
 	"context"
 	"slices"
 
 	"meshdb/internal/base/concurrent"
 	"meshdb/internal/model/causal"
-	"meshdb/internal/model/commit"
 	"meshdb/internal/model/merge"
 	"meshdb/internal/model/scope"
 	"meshdb/internal/storage/derive"
@@ -19,11 +17,7 @@ import (
 func (m *Membership) PredictKnownRecords(ctx context.Context, held []Change, known causal.Vector) ([]uint64, error) {
 	fingerprints, newParents := make([]uint64, len(held)), map[derive.RowID]bool{}
 	for _, rule := range m.Rules.Ordered {
-		start, _ := slices.BinarySearchFunc(held, rule.Table.ID, func(change Change, table commit.TableID) int { return cmp.Compare(change.Table, table) })
-		end := start
-		for end < len(held) && held[end].Table == rule.Table.ID {
-			end++
-		}
+		start, end := findTableRange(held, rule.Table.ID)
 		newKeys := make([][]string, (end-start+keysPerTask-1)/keysPerTask)
 		err := concurrent.Pool{Context: ctx, Size: m.View.Store.GetOptions().WorkerCount}.Run(len(newKeys), func(task int) (err error) {
 			p := prediction{m.NewSelector(), rule, m.View.Store.GetGraph().Expand(known), newParents, nil}

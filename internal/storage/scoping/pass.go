@@ -284,7 +284,7 @@ func (p *pass) addDecision(rule *scope.Rule, key string, result *decision) {
 	}
 	// A node that has written a record keeps it until a download names it.
 	if before.fingerprint != after.fingerprint || before.isAltered != after.isAltered || p.tables[id.Table].isWritten[key] {
-		p.changes = append(p.changes, Change{id, after.isUnaltered(), result.writers, after.fingerprint, 0})
+		p.changes = append(p.changes, Change{RowID: id, IsUnaltered: after.isUnaltered(), Writers: result.writers, Fingerprint: after.fingerprint})
 	}
 	if encoded := after.encode(key); !bytes.Equal(before.encode(key), encoded) {
 		p.entries.Add(encodeEntryKey(id), encoded)
