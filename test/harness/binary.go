@@ -15,6 +15,8 @@ import (
 	"meshdb/internal/storage/encryption/encryptiontest"
 )
 
+const moduleRoot = "../.." // every test package is a directory of test/
+
 // RunWithBinary builds meshdb, stores its path in binaryPath and runs the tests. It is the body of a TestMain.
 // Under go test -race the binary has the race detector too, and a race in any of its processes fails the run.
 func RunWithBinary(m *testing.M, binaryPath *string) {
@@ -54,7 +56,6 @@ func isRaceDetectorEnabled() bool {
 // registerSources lists the binary's source directories, because go test's cache knows only the packages that a
 // test imports and the files that it opens. It records nothing before m.Run, so TestMain cannot do this.
 var registerSources = sync.OnceValue(func() error {
-	const moduleRoot = "../.." // every test package is a directory of test/
 	var errs []error
 	for _, name := range []string{"go.mod", "cmd", "internal"} {
 		errs = append(errs, filepath.WalkDir(filepath.Join(moduleRoot, name), func(_ string, entry fs.DirEntry, err error) error {

@@ -1,23 +1,16 @@
 package knownbugs
 
 import (
-	"bytes"
 	"fmt"
 	"os"
-	"os/exec"
-	"path/filepath"
 	"regexp"
 	"strings"
-	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"meshdb/test/harness"
 )
-
-// releaseCommits has the releases of formats 1, 2 and so on.
-var releaseCommits = []string{"b727b5d", "be1e750", "ec7ec5d8", "2acaf1fc"}
 
 // prepareEnvironment returns the environment of the script at path. A script needs each release, program or mount that its text names, and
 // format 3 if it imports the module releases.
@@ -33,34 +26,10 @@ func prepareEnvironment(t *testing.T, path string) []string {
 	if strings.Contains(script, "from releases import") {
 		script += "MESHDB_FORMAT_3"
 	}
-	for index, commit := range releaseCommits {
-		if variable := fmt.Sprint("MESHDB_FORMAT_", index+1); strings.Contains(script, variable) && os.Getenv(variable) == "" {
-			environment = append(environment, variable+"="+buildRelease(t, commit))
+	for format := 1; format <= harness.ReleaseCount; format++ {
+		if variable := fmt.Sprint("MESHDB_FORMAT_", format); strings.Contains(script, variable) && os.Getenv(variable) == "" {
+			environment = append(environment, variable+"="+harness.BuildRelease(t, format))
 		}
 	}
 	return environment
-}
-
-var releaseMutex sync.Mutex
-
-// buildRelease returns the binary of commit, which it builds once beside binaryPath.
-func buildRelease(t *testing.T, commit string) string {
-	releaseMutex.Lock()
-	defer releaseMutex.Unlock()
-	path := filepath.Join(filepath.Dir(binaryPath), "meshdb-"+commit)
-	if _, err := os.Stat(path); err == nil {
-		return path
-	} else if exec.Command("git", "cat-file", "-e", commit).Run() != nil {
-		t.Skipf("the checkout lacks commit %s", commit)
-	}
-	archive, err := exec.Command("git", "-C", "../..", "archive", commit).Output()
-	require.NoError(t, err)
-	sourceDirectory := t.TempDir()
-	extract := exec.Command("tar", "-xC", sourceDirectory)
-	extract.Stdin = bytes.NewReader(archive)
-	for _, command := range []*exec.Cmd{extract, exec.Command("go", "build", "-C", sourceDirectory, "-tags", "gms_pure_go", "-o", path, "./cmd/meshdb")} {
-		output, err := command.CombinedOutput()
-		require.NoError(t, err, "%s", output)
-	}
-	return path
 }
