@@ -42,14 +42,14 @@ func listScripts(t *testing.T, pattern string) []string {
 	return paths
 }
 
-func TestReadmeListsEachOpenCause(t *testing.T) {
-	readme, err := os.ReadFile("../../README.md")
+func TestKnownIssuesListEachOpenCause(t *testing.T) {
+	page, err := os.ReadFile("../../docs/known-issues.md")
 	require.NoError(t, err)
 	var causes, linkedCauses []string
 	for _, path := range listScripts(t, openPattern) {
 		causes = append(causes, filepath.Base(filepath.Dir(path)))
 	}
-	for _, match := range regexp.MustCompile(`\(test/knownbugs/testdata/open/(\w+)\)`).FindAllSubmatch(readme, -1) {
+	for _, match := range regexp.MustCompile(`\(\.\./test/knownbugs/testdata/open/(\w+)\)`).FindAllSubmatch(page, -1) {
 		linkedCauses = append(linkedCauses, string(match[1]))
 	}
 	assert.ElementsMatch(t, slices.Compact(causes), linkedCauses)
