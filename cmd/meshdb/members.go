@@ -40,10 +40,15 @@ The member keeps the data that it has. A new invitation lets it join again with 
 func listMembers(i *invocation) error {
 	return readAPI(i, "/members", nil, func(list api.MemberList) {
 		table := terminal.NewTable(i.output, "NAME", "ROLE", "LAST CONTACT", "WITH", "COMMITS BEHIND", "NOT RECEIVED", "VERSION", "ADDRESS")
-		defer table.Flush()
 		for _, member := range list.Members {
 			table.AddRow(member.Name, describeRole(member), describeContact(member), cmp.Or(member.LastContactWith, "-"),
 				member.CommitsBehind, describeUnreceived(member), cmp.Or(member.Version, "-"), cmp.Or(member.Address, "-"))
+		}
+		table.Flush()
+		for _, member := range list.Members {
+			if member.ClockOffsetSeconds != 0 && !member.IsRevoked {
+				i.printLine("The clock of %s was %s at its last connection with this node.", member.Name, describeClockOffset(member.ClockOffsetSeconds))
+			}
 		}
 	})
 }

@@ -73,6 +73,7 @@ func printStatus(i *invocation, report statusReport) {
 	}
 	table.AddRow("State", describeState(report.Status))
 	addSyncRows(table, report.Status)
+	addClockRows(table, report.ClockStatus)
 	if report.Scope != nil {
 		addScopeRows(table, report.Scope)
 	}
@@ -97,6 +98,31 @@ func printStatus(i *invocation, report statusReport) {
 		i.printLine("")
 		printPeers(i, report)
 	}
+}
+
+func addClockRows(table *terminal.Table, clocks peer.ClockStatus) {
+	if clocks.OffsetSeconds != 0 {
+		table.AddRow("Clock", "WRONG on this node or on its servers: this node is "+describeClockOffset(clocks.OffsetSeconds))
+	}
+	if len(clocks.OffsetMembers) > 0 {
+		table.AddRow("Clock", "WRONG on "+strings.Join(clocks.OffsetMembers, ", ")+"; see `meshdb members`")
+	}
+	if clocks.LeadSeconds != 0 {
+		table.AddRow("Commit clock", describeClockOffset(clocks.LeadSeconds)+" of this node's wall clock")
+	}
+}
+
+func describeClockOffset(seconds int64) string {
+	const day = 24 * time.Hour
+	length := (time.Duration(seconds) * time.Second).Abs()
+	text := length.String()
+	if length >= 2*day {
+		text = terminal.FormatCount(int64(length.Round(day)/day), "day")
+	}
+	if seconds < 0 {
+		return text + " behind"
+	}
+	return text + " ahead"
 }
 
 func addScopeRows(table *terminal.Table, scope *peer.ScopeStatus) {

@@ -205,3 +205,19 @@ func TestConsoleAdvisesAgainstClosingWithAnUnconfirmedValue(t *testing.T) {
 	require.Contains(t, formatAdvice("offline", 1), "Sync before")
 	require.Contains(t, formatAdvice("complete", 1), "Keep this computer open")
 }
+
+func TestConsoleAndCommandsReportAWrongClock(t *testing.T) {
+	c, east, _ := newScopedCluster(t)
+	laptop := c.joinScoped("laptop", "east", east).start()
+	laptop.restartWith("--clock-offset", "72h")
+	laptop.syncWith(east)
+	require.Contains(t, laptop.runCommand("status"), "this node is 3 days ahead")
+	require.Contains(t, east.runCommand("status"), "WRONG on laptop")
+	require.Contains(t, east.runCommand("members"), "The clock of laptop was 3 days ahead")
+	laptop.openConsoleAsRoot().requireText(".alerts", "clock differs from its server’s", "3 days ahead")
+	b := east.openConsoleAsRoot()
+	b.openSection("Sync")
+	b.requireText("tr", "laptop", "Clock 3 days ahead")
+	b.requireCount(".alerts .notice", 0)
+	b.saveScreenshot("members")
+}

@@ -36,6 +36,9 @@ func (c syncCollector) Collect(metrics chan<- prometheus.Metric) {
 		hasLostCommits = 1
 	}
 	sendGauge("lost_commits", "1 while the node knows that it has lost commits.", hasLostCommits, nil)
+	clocks := c.network.GetClockStatus()
+	sendGauge("clock_offset_seconds", "This node's wall time minus that of its servers, or 0 within a minute.", clocks.OffsetSeconds, nil)
+	sendGauge("commit_clock_lead_seconds", "How far the highest commit clock is ahead of the wall time, or 0 within a minute.", clocks.LeadSeconds, nil)
 
 	members, err := c.network.ListMembers()
 	if err != nil {
@@ -47,6 +50,7 @@ func (c syncCollector) Collect(metrics chan<- prometheus.Metric) {
 	lastContact := describe("last_contact_timestamp_seconds", "The member's last contact with any member, or 0.")
 	behind := describe("commits_behind", "Commits of this node that the member lacked at that contact.")
 	ahead := describe("commits_ahead", "Commits that the member held at that contact and this node still lacks.")
+	clockOffset := describe("clock_offset_seconds", "The member's wall time minus this node's when they last connected, or 0 within a minute.")
 	version := describe("info", "1, with the member's version as a label.", "version")
 	for _, member := range members {
 		if member.IsSelf || member.IsRevoked {
@@ -55,6 +59,7 @@ func (c syncCollector) Collect(metrics chan<- prometheus.Metric) {
 		sendValue(lastContact, max(0, member.LastContact.Unix()), member.Name)
 		sendValue(behind, member.CommitsBehind, member.Name)
 		sendValue(ahead, member.CommitsAhead, member.Name)
+		sendValue(clockOffset, member.ClockOffsetSeconds, member.Name)
 		sendValue(version, 1, member.Name, member.Version)
 	}
 }

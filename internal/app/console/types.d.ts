@@ -31,6 +31,7 @@ interface NodeStatus {
   not_ready_reason?: string;
   lost_commits?: { reason: string };
   sync: SyncStatus;
+  clock_offset_seconds: number;
   damage: { file: string; problem: string }[];
   disk_stalled: boolean;
   scope?: ScopeStatus;
@@ -68,6 +69,7 @@ interface Member {
   version?: string;
   commits_behind: number;
   commits_ahead: number;
+  clock_offset_seconds: number;
   missing_value_count: number;
 }
 

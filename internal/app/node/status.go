@@ -32,6 +32,7 @@ type Status struct {
 	Sync                      peer.SyncStatus `json:"sync"`
 	// Scope is nil on a full node.
 	Scope *peer.ScopeStatus `json:"scope,omitempty"`
+	peer.ClockStatus
 	valuesync.Status
 	DiskStatus
 	EncryptionStatus
@@ -54,6 +55,7 @@ func (n *Node) GetStatus() Status {
 		LostCommits:     n.Network.GetLoss(),
 		Sync:            n.Network.GetSyncStatus(),
 		Scope:           n.Network.GetScopeStatus(),
+		ClockStatus:     n.Network.GetClockStatus(),
 		CommitCount:     view.GetCommitCount(),
 		CommitSet:       formatCommitSet(view),
 		RowCount:        counts.Rows,

@@ -158,6 +158,9 @@ func GetClockLimit(commitCount uint64) Clock {
 	return maxWallClock + Clock(min(commitCount, uint64(MaxClock-maxWallClock)/ticksPerCommit))*ticksPerCommit
 }
 
+// GetTime returns the wall time of c, without its counter.
+func (c Clock) GetTime() time.Time { return time.UnixMilli(int64(c >> ClockCounterBits)) }
+
 // Advance returns the first clock that is above c and not behind the wall time now.
 func (c Clock) Advance(now time.Time) Clock {
 	return max(c+1, Clock(min(max(now.UnixMilli(), 0), int64(maxWallClock>>ClockCounterBits)))<<ClockCounterBits)

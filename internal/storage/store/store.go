@@ -76,6 +76,7 @@ type Store struct {
 	evictedInserts evictedInserts
 	localEpoch     atomic.Uint64 // zero until this process commits
 	clock          atomic.Uint64
+	clockOffset    atomic.Int64 // see SetClockOffset
 	randomMutex    sync.Mutex
 	confirmations  confirmations
 	age            retentionclock.Clock

@@ -136,6 +136,7 @@ func (n *Network) recordGreetingLocked(member string, received greeting) {
 	recorded.contactedAt, recorded.clockSkew = n.getWallTime().Round(0), time.UnixMilli(received.UnixMillis).Sub(n.getWallTime())
 	recorded.version, recorded.isUnsaved = fmt.Sprintf("%.*s", membership.MaxNameBytes, received.Version), true
 	n.contacts[member] = recorded
+	n.updateClockOffsetLocked()
 }
 
 // saveContacts stores the contacts that have changed, with one fsync.

@@ -28,6 +28,8 @@ type Member struct {
 	// MissingValueCount counts the lazy values that the member wrote and this node, a server, still lacks.
 	MissingValueCount int64  `json:"missing_value_count"`
 	Version           string `json:"version,omitempty"`
+	// ClockOffsetSeconds is the member's wall time minus this node's when they last connected, or zero if that was within maxClockError.
+	ClockOffsetSeconds int64 `json:"clock_offset_seconds"`
 }
 
 // ListMembers returns the members, ordered by name.
@@ -63,7 +65,7 @@ func (n *Network) ListMembers() ([]Member, error) {
 		}
 		byName[name], member.MissingValueCount = member, missingValueCounts[name]
 		member.LastContact, member.Version, member.CommitsBehind = contacts[name].contactedAt, contacts[name].version, commitCount
-		member.CommitsAhead = countUnreceived(graph, contacts[name].unreceived)
+		member.CommitsAhead, member.ClockOffsetSeconds = countUnreceived(graph, contacts[name].unreceived), roundClockError(contacts[name].clockSkew)
 		if !member.LastContact.IsZero() {
 			member.LastContactWith, member.LastDirectContact = self, member.LastContact
 		}

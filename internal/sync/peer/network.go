@@ -173,7 +173,10 @@ func Start(options Options) (*Network, error) {
 	n.startValueExchange(members)
 	n.WithdrawEndedConfirmations()
 	n.timer = time.AfterFunc(time.Hour, func() { n.step(func(time.Duration) { n.deadline = 0 }) })
-	n.step(func(time.Duration) { n.setMembershipLocked(members) })
+	n.step(func(time.Duration) {
+		n.setMembershipLocked(members)
+		n.updateClockOffsetLocked()
+	})
 	n.workers.Go(func() { n.watchCommits(members, options.RosterChanged) })
 	n.workers.Go(n.saveStateInBackground)
 	n.workers.Go(n.sampleState)
@@ -214,7 +217,7 @@ func (n *Network) step(giveInputs func(now time.Duration)) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	now := time.Since(n.startedAt)
-	n.wallClock.recordReading(now, n.getWallTime())
+	n.recordWallTimeLocked(now)
 	giveInputs(now)
 	output := n.machine.Advance(now)
 	for _, envelope := range output.Messages {

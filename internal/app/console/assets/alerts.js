@@ -2,7 +2,7 @@
 
 import { renderLink, renderNotice } from './components.js';
 import { createElement, updateContent } from './dom.js';
-import { formatCount } from './format.js';
+import { formatClockOffset, formatCount } from './format.js';
 import { buildURL } from './navigation.js';
 import { subscribeToStatus } from './status.js';
 import { hasBacklog, syncProblems } from './sync-state.js';
@@ -45,6 +45,8 @@ export function renderAlerts() {
   subscribeToStatus((status) => status && updateContent(container,
     status.damage.length > 0 ? renderDamageAlert(status.damage) : renderReadinessAlert(status),
     status.disk_stalled && renderAlert('warning', 'This node’s disk does not respond', 'Edits wait until it does.'),
+    Boolean(status.clock_offset_seconds) && renderAlert('warning', 'This computer’s clock differs from its server’s',
+      `It is ${formatClockOffset(status.clock_offset_seconds)}. Correct the date and time, which edits record.`),
     renderSyncAlerts(status.sync)));
   return container;
 }

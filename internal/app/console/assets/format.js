@@ -42,6 +42,12 @@ export function formatDuration(seconds) {
   return seconds < 90 * 60 ? `${Math.round(seconds / 60)} min` : `${(seconds / 3600).toFixed(1)} h`;
 }
 
+/** @param {number} seconds Positive for a clock that is ahead. */
+export function formatClockOffset(seconds) {
+  const length = Math.abs(seconds);
+  return `${length < 2 * 86400 ? formatDuration(length) : formatCount(Math.round(length / 86400), 'day')} ${seconds < 0 ? 'behind' : 'ahead'}`;
+}
+
 /** @param {string} time In RFC 3339 format. */
 export function formatTime(time) {
   return timeFormat.format(new Date(time));

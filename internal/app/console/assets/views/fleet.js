@@ -2,7 +2,7 @@
 
 import { renderBadge, renderEmptyState, renderNotice, renderTable } from '../components.js';
 import { createElement } from '../dom.js';
-import { formatAge, formatCount, formatTime } from '../format.js';
+import { formatAge, formatClockOffset, formatCount, formatTime } from '../format.js';
 
 const weekMillis = 7 * 86400 * 1000;
 
@@ -35,8 +35,9 @@ function renderLag({ commits_behind: commitsBehind, commits_ahead: commitsAhead,
 
 /** @param {Member} member */
 function renderMember(member) {
-  const { last_contact: lastContact, last_contact_with: contactName, version, scope } = member;
-  const name = [member.name, scope && [' ', renderBadge(`Scope ${scope}`)]];
+  const { last_contact: lastContact, last_contact_with: contactName, version, scope, clock_offset_seconds: clockOffset } = member;
+  const name = [member.name, scope && [' ', renderBadge(`Scope ${scope}`)],
+    clockOffset !== 0 && [' ', renderBadge(`Clock ${formatClockOffset(clockOffset)}`, 'warning')]];
   if (!lastContact) return [name, renderState(member), createElement('span', 'muted', 'not known on this node'), null, version];
   return [
     name, renderState(member),
