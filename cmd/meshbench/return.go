@@ -41,7 +41,7 @@ func newReturnCommand(global *globalOptions) *cobra.Command {
 	flags.IntVar(&c.options.DailyEditCount, "daily-edits", 0, "time a later sync instead: the laptop's start and its upload of this many edits")
 	flags.IntVar(&c.options.PhotoCount, "photos", 0, "time a later sync instead: this many photos of 1.5 MB, and then a prescription")
 	flags.BoolVar(&c.options.ServerWritesPhotos, "photos-on-server", false, "write the photos and the prescription on the server instead of the laptop")
-	flags.BoolVar(&c.options.IsCold, "cold", false, "evict the nodes' files from the page cache before each run")
+	flags.BoolVar(&c.options.IsCold, "cold", false, "evict the nodes' files from the page cache, and time from the server's start")
 	flags.BoolVar(&c.options.IsEncrypted, "encrypted", false, "encrypt the nodes' directories before each run")
 	for _, name := range generatorFlagNames {
 		command.MarkFlagsMutuallyExclusive("workload", name)

@@ -24,6 +24,7 @@ func newTargetCommand(global *globalOptions) *cobra.Command {
 	}
 	c.addReturnFlags(command)
 	casePattern := command.Flags().String("cases", "", "run only the cases whose name matches this regular expression")
+	command.Flags().BoolVar(&c.options.EndsAfterWait, "wait-only", false, "end each return with the wait, and check only the server's count of conflicts")
 	timeout := command.Flags().Duration("timeout", time.Hour, "time after which a case fails, its check included")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		cases, err := target.SelectCases(*casePattern)

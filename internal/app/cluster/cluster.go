@@ -161,7 +161,12 @@ func WaitUntilConverged(ctx context.Context, nodes ...*Node) error {
 // WaitUntil polls check until it returns nil or ctx ends. The interval grows with the time waited, so the
 // delay that it adds stays near a tenth.
 func WaitUntil(ctx context.Context, check func() error) error {
-	const minInterval, maxInterval = 2 * time.Millisecond, 200 * time.Millisecond
+	return PollUntil(ctx, 200*time.Millisecond, check)
+}
+
+// PollUntil is WaitUntil with at most maxInterval between two checks.
+func PollUntil(ctx context.Context, maxInterval time.Duration, check func() error) error {
+	const minInterval = 2 * time.Millisecond
 	start := time.Now()
 	for {
 		err := check()

@@ -17,7 +17,7 @@ import (
 // merge. Of several laptops, none need have the others' edits yet.
 func (r *run) checkConflictCounts(ctx context.Context) error {
 	completeNodes := r.listSurvivingServers()[:1]
-	if len(r.laptops) == 1 {
+	if len(r.laptops) == 1 && !r.EndsAfterWait {
 		completeNodes = append(completeNodes, r.laptops[0])
 	}
 	return cluster.ForEach(ctx, completeNodes, func(ctx context.Context, node *cluster.Node) error {

@@ -45,8 +45,10 @@ type Options struct {
 	ServerWritesPhotos bool
 	// AdvertisesServers is implied by PhotoCount. Without a server, a laptop copies every lazy value.
 	AdvertisesServers bool
-	// IsCold evicts each node's files from the page cache once it has started.
+	// IsCold evicts each node's files from the page cache. The server is stopped meanwhile, and the timed part includes its start.
 	IsCold bool
+	// EndsAfterWait ends a return of scoped laptops with the wait. Only the server's count of conflicts is checked.
+	EndsAfterWait bool
 	// IsEncrypted encrypts each node's copy of the fixture before it starts.
 	IsEncrypted bool
 	// RecordsTimeline adds a Timeline to the result.
@@ -105,6 +107,8 @@ func (f *Fixture) ValidateOptions(o Options) error {
 			o.DailyEditCount, o.PhotoCount, o.LaptopCorePoolSize, o.FsyncDelay)
 	case o.RecordsTimeline && (!f.Specification.HasScopedLaptops || o.Fault != "" || o.isLaterSync()):
 		return errors.New("a timeline needs a return of scoped laptops without a fault, daily edits or photos")
+	case o.EndsAfterWait && (!f.Specification.HasScopedLaptops || o.RecordsTimeline || o.isLaterSync()):
+		return errors.New("a run that ends after the wait needs a return of scoped laptops without a timeline, daily edits or photos")
 	case o.DailyEditCount > 0 && o.PhotoCount > 0:
 		return errors.New("a run has daily edits or photos, not both")
 	case o.isLaterSync() && (len(f.LaptopNames) > 1 || f.Specification.WorkloadDirectory != ""):

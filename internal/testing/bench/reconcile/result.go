@@ -40,6 +40,8 @@ type Result struct {
 	Scope *workload.Scope `json:"scope,omitempty"`
 	// WaitSeconds is the time until every scoped laptop and the server durably show what the other held at link-up.
 	WaitSeconds float64 `json:"wait_seconds,omitempty"`
+	// ServerStartSeconds is the part of Seconds and WaitSeconds before a cold server answers.
+	ServerStartSeconds float64 `json:"server_start_seconds,omitempty"`
 	// PrescriptionSeconds is the time until the prescription that follows the photos is shown.
 	PrescriptionSeconds float64 `json:"prescription_seconds,omitempty"`
 	Fault               Fault   `json:"fault,omitempty"`
@@ -96,6 +98,9 @@ func (r Result) String() string {
 	}
 	if r.WaitSeconds > 0 {
 		fmt.Fprintf(&text, "  wait             %.2f s\n", r.WaitSeconds)
+	}
+	if r.ServerStartSeconds > 0 {
+		fmt.Fprintf(&text, "  server's start   %.2f s of that\n", r.ServerStartSeconds)
 	}
 	if r.LinkUtilization > 0 {
 		fmt.Fprintf(&text, "  link             %.1f%% busy\n", 100*r.LinkUtilization)

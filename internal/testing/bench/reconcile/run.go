@@ -68,7 +68,9 @@ func (f *Fixture) Run(ctx context.Context, options Options) (Result, error) {
 		r.result.FaultSeconds = r.FaultDelay.Seconds()
 	}
 	err := f.RunOnCopy(ctx, options, func(nodes *cluster.Cluster) error { return r.measureAndCheck(ctx, nodes.ListNodes()) })
-	r.result.CheckedRows, r.result.CheckedConflicts = r.expectation.CountRows(), r.expectation.CountConflicts()
+	if r.result.CheckedConflicts = r.expectation.CountConflicts(); !r.EndsAfterWait {
+		r.result.CheckedRows = r.expectation.CountRows()
+	}
 	return r.result, err
 }
 
@@ -97,11 +99,11 @@ func (r *run) measureAndCheck(ctx context.Context, nodes []*cluster.Node) (err e
 		return err
 	}
 	if r.IsCold {
-		if err := cluster.ForEach(ctx, nodes, func(_ context.Context, node *cluster.Node) error { return measure.EvictFiles(node.Directory) }); err != nil {
+		if err := r.evictFiles(ctx); err != nil {
 			return err
 		}
 	}
-	if err := r.measureUnderLoad(ctx); err != nil {
+	if err := r.measureUnderLoad(ctx); err != nil || r.EndsAfterWait {
 		return err
 	}
 	return r.checkNodes(ctx)
@@ -175,11 +177,10 @@ func (f *Fixture) startNodes(ctx context.Context, options Options, nodes *cluste
 
 func (r *run) measureUnderLoad(ctx context.Context) error {
 	runtime.GC() // a collection of the expectation's heap would delay the schedule
-	r.edits.startSchedule(ctx, r.databases[r.server], r.EditRate)
-	err := concurrent.Sleep(ctx, WarmUpDuration)
-	var start, end time.Time
+	start, err := r.startLoad(ctx)
+	var end time.Time
 	if err == nil {
-		start, end, err = r.measureSync(ctx)
+		start, end, err = r.measureSync(ctx, start)
 	}
 	if err == nil {
 		err = r.checkConflictCounts(ctx)
@@ -220,8 +221,8 @@ func (r *run) readUsages() ([]measure.Usage, error) {
 	return usages, nil
 }
 
-// measureSync is the timed part.
-func (r *run) measureSync(ctx context.Context) (start, end time.Time, err error) {
+// measureSync is the timed part. It has begun at serverStart, unless that is zero.
+func (r *run) measureSync(ctx context.Context, serverStart time.Time) (start, end time.Time, err error) {
 	if r.ProfilePrefix != "" {
 		for _, node := range r.nodes {
 			if node.GetProcessID() == 0 || node == r.server && r.Fault != "" { // its process does not last for the whole sync
@@ -239,7 +240,9 @@ func (r *run) measureSync(ctx context.Context) (start, end time.Time, err error)
 		return start, end, err
 	}
 	transfers := make([]transfer, len(r.laptops))
-	start = time.Now()
+	if start = time.Now(); !serverStart.IsZero() {
+		start, before[0], r.result.ServerStartSeconds = serverStart, measure.Usage{}, start.Sub(serverStart).Seconds()
+	}
 	group, syncContext := errgroup.WithContext(ctx)
 	for index, laptop := range r.laptops {
 		group.Go(func() error { return r.returnLaptop(syncContext, laptop, &transfers[index]) })
@@ -256,7 +259,7 @@ func (r *run) measureSync(ctx context.Context) (start, end time.Time, err error)
 	if r.prescription != nil {
 		group.Go(func() error { return r.measurePrescription(syncContext, start) })
 	}
-	if err := group.Wait(); err != nil {
+	if err := group.Wait(); err != nil && !errors.Is(err, errWaitEnded) {
 		return start, end, err
 	}
 	end = time.Now()

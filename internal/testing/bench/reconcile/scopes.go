@@ -3,6 +3,7 @@ package reconcile
 import (
 	"context"
 	"database/sql"
+	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -20,6 +21,12 @@ const serverCacheMiB = "2048"
 
 // scopeIndexDelay exceeds the time after which a started server checks its scope indexes, which a server in use has long done.
 const scopeIndexDelay = 1500 * time.Millisecond
+
+// waitPollInterval is the resolution of Result.WaitSeconds.
+const waitPollInterval = 20 * time.Millisecond
+
+// errWaitEnded cancels the syncs of a run with Options.EndsAfterWait.
+var errWaitEnded = errors.New("the wait has ended")
 
 // waitUntilIdle waits for the work that follows the start of node.
 func (f *Fixture) waitUntilIdle(ctx context.Context, node *cluster.Node) error {
@@ -99,7 +106,7 @@ func (r *run) measureWait(ctx context.Context, start time.Time) error {
 	}
 	defer server.Close()
 	for index, laptop := range r.laptops {
-		err := cluster.WaitUntil(ctx, func() error {
+		err := cluster.PollUntil(ctx, waitPollInterval, func() error {
 			status, err := laptop.GetClient().GetStatus(ctx)
 			if err != nil {
 				return err
@@ -112,7 +119,9 @@ func (r *run) measureWait(ctx context.Context, start time.Time) error {
 			return err
 		}
 	}
-	r.result.WaitSeconds = time.Since(start).Seconds()
+	if r.result.WaitSeconds = time.Since(start).Seconds(); r.EndsAfterWait {
+		return errWaitEnded
+	}
 	return nil
 }
 

@@ -50,6 +50,7 @@ var allCases = []Case{
 	{name: "cold", setOptions: func(o *reconcile.Options) { o.IsCold = true }},
 	{name: "daily", setOptions: func(o *reconcile.Options) { o.DailyEditCount = 100 }},
 	{name: undisturbedCaseName, isWholeClinic: true},
+	{name: "clinic_cold", isWholeClinic: true, setOptions: func(o *reconcile.Options) { o.IsCold = true }},
 	{name: "slow_fsync", isWholeClinic: true, setOptions: func(o *reconcile.Options) { o.FsyncDelay = 20 * time.Millisecond }},
 	{name: "kill", isWholeClinic: true, fault: reconcile.FaultKill},
 	{name: "destroy", isWholeClinic: true, fault: reconcile.FaultDestroy},
