@@ -10,8 +10,8 @@ import (
 
 // authors tells the commits that were written in one scope, by the settings with store.ScopeAuthorPrefix. It is immutable.
 type authors struct {
-	graph              *causal.Graph
-	settingsGeneration uint64
+	graph      *causal.Graph
+	generation uint64
 	// byNode has, in clock order, the settings of each node that has written one for the scope.
 	byNode map[string][]authorSetting
 }
@@ -23,7 +23,7 @@ type authorSetting struct {
 }
 
 func loadAuthors(view *store.View, name string) (*authors, error) {
-	a := &authors{view.Store.GetGraph(), view.GetSettingsGeneration(), map[string][]authorSetting{}}
+	a := &authors{view.Store.GetGraph(), view.GetAuthorGeneration(), map[string][]authorSetting{}}
 	err := view.ScanSettings(store.ScopeAuthorPrefix, func(_ string, version store.SettingVersion) {
 		node := view.GetNodeName(version.Dot)
 		a.byNode[node] = append(a.byNode[node], authorSetting{version.Dot, version.Clock, string(version.Value) == name})

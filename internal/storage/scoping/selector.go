@@ -54,7 +54,7 @@ func newMembership(view *store.View, rules *scope.Rules, definitions *scope.Defi
 			m.pins[id] = merge.Tags{}.Add(m.pins[id]...).Add(inserts...)
 		}
 	}
-	if previous != nil && previous.authors.settingsGeneration == view.GetSettingsGeneration() {
+	if previous != nil && previous.authors.generation == view.GetAuthorGeneration() {
 		m.authors = previous.authors
 	} else {
 		m.authors, err = loadAuthors(view, name)

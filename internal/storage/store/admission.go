@@ -182,7 +182,7 @@ func (a *admission) write(batch *pebble.Batch, current *View, after derive.State
 	}
 	next.revertCount += a.countReverts()
 	for key, version := range a.Settings {
-		next.settingsGeneration++
+		next.countSettingWrite(key)
 		if err := writeSetting(batch, current.state, key, version); err != nil {
 			return next, err
 		}

@@ -34,8 +34,8 @@ type summary struct {
 	scope           *ScopeState
 	paths           *causal.Paths
 	gaps            commitlog.Gaps
-	// settingsGeneration and revertCount are not stored.
-	settingsGeneration, revertCount uint64
+	// These are not stored.
+	settingsGeneration, authorGeneration, revertCount uint64
 }
 
 func (s *summary) encode() []byte {

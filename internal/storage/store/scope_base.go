@@ -232,7 +232,7 @@ func (c *baseChange) write(batch *pebble.Batch, previous, next *summary) (err er
 		err = errors.Join(err, kv.WriteOrDelete(batch, kv.LocalSpace.GetKey([]byte(key)), value))
 	}
 	for key, value := range c.settings {
-		next.settingsGeneration++
+		next.countSettingWrite(key)
 		err = errors.Join(err, kv.WriteOrDelete(batch, kv.SettingSpace.GetKey([]byte(key)), value))
 	}
 	return err

@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"cmp"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -80,9 +81,21 @@ func (s *Store) GetSettingsGeneration() uint64 {
 	return view.GetSettingsGeneration()
 }
 
-// GetSettingsGeneration returns a number that changes, within one process, whenever a setting may have
-// changed. It lets a reader cache what it derives from settings.
+// GetSettingsGeneration returns a number that changes, within one process, whenever a setting without ScopeAuthorPrefix
+// may have changed. It lets a reader cache what it derives from settings.
 func (v *View) GetSettingsGeneration() uint64 { return v.summary.settingsGeneration }
+
+// GetAuthorGeneration is GetSettingsGeneration for the settings with ScopeAuthorPrefix. Each scoped node's first upload has one,
+// and no statement should wait for the accounts and members to be loaded again because of it.
+func (v *View) GetAuthorGeneration() uint64 { return v.summary.authorGeneration }
+
+func (s *summary) countSettingWrite(key string) {
+	if strings.HasPrefix(key, ScopeAuthorPrefix) {
+		s.authorGeneration++
+	} else {
+		s.settingsGeneration++
+	}
+}
 
 // SetLocal stores a value that belongs to this disk and does not replicate. A nil value deletes the key.
 // Unless isDurable is set, a power loss can undo the write.
