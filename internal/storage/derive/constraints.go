@@ -52,7 +52,11 @@ func (f *FoldedRows) checkConstraints(pool concurrent.Pool, after State) error {
 	}
 	for _, lookups := range parents {
 		for groups := range slices.Chunk(lookups.groups, parentLookupsPerTask) {
-			tasks = append(tasks, lookups.checkAddedChildren(groups))
+			chargedCount := len(groups)
+			if f.isInSteps {
+				chargedCount = 0
+			}
+			tasks = append(tasks, lookups.checkAddedChildren(groups, chargedCount))
 		}
 	}
 	return f.runConstraintTasks(pool, after, tasks)
@@ -260,13 +264,13 @@ func (p *parentLookups) sortGroups() {
 }
 
 // checkAddedChildren opens the conflicts of new references to missing parents.
-func (p *parentLookups) checkAddedChildren(groups []extsort.Keyed[childGroup]) constraintTask {
+func (p *parentLookups) checkAddedChildren(groups []extsort.Keyed[childGroup], chargedCount int) constraintTask {
 	return func(after State, report func(*schema.Table) *conflictChanges) (err error) {
 		parents := parentSet{source: after}
 		defer parents.close(&err)
 		if first := p.keys[0]; first.Parent != nil {
 			if parents.reader = NewIndexReader(after, first.Parent, first.ParentIndex, first.ColumnCount); parents.reader.isWholeKey {
-				parents.reader.Cursor = after.NewPartialLookupCursor(kv.GetRowSpace(first.Parent.ID), len(groups), len(p.groups), after.Counts[first.Parent.ID].Rows)
+				parents.reader.Cursor = after.NewPartialLookupCursor(kv.GetRowSpace(first.Parent.ID), chargedCount, len(p.groups), after.Counts[first.Parent.ID].Rows)
 			}
 		}
 		getValue := func(sorted *extsort.Keyed[childGroup]) []byte { return p.getValue(sorted.Item) }

@@ -156,6 +156,8 @@ type FoldedRows struct {
 	conflicts map[commit.TableID][]*conflictChanges
 	// suppression has the tables that need ComputeSuppression.
 	suppression SuppressionScope
+	// isInSteps is true in a SteppedFold, whose ingestion drops the resident tables. Its lookups request none.
+	isInSteps bool
 }
 
 // foldRows runs tasks and the update of the forwardings, and sorts the index changes that they cause.

@@ -172,7 +172,7 @@ func (f *SteppedFold) combinePending() (*FoldedRows, error) {
 	for tableID, changes := range folded.conflicts {
 		f.conflicts[tableID] = append(f.conflicts[tableID], changes...)
 	}
-	folded.conflicts = f.conflicts
+	folded.conflicts, folded.isInSteps = f.conflicts, true
 	return folded, nil
 }
 

@@ -73,7 +73,7 @@ func Open(options Options, closed <-chan struct{}) (*DB, error) {
 	d := &DB{Options: options, Damage: registry, ReadFailed: make(chan struct{}, 1), backgroundReadFailed: make(chan struct{}, 1), cache: pebbleOptions.Cache}
 	d.rows.shardBytes = max(int(min(options.CacheBytes/rowCacheDivisor, maxRowCacheBytes))/rowCacheShardCount, maxCachedRowBytes)
 	d.resident.cache, d.resident.accounts = d.cache, map[uint64]*residentAccount{}
-	if options.CacheBytes >= minResidentCacheBytes {
+	if options.isServer() {
 		d.resident.cacheBytes = int(options.CacheBytes)
 	}
 	d.minPartitionedBytes, pebbleOptions.Experimental.SpanPolicyFunc = defaultMinPartitionedBytes, d.findPartitionEnd

@@ -14,6 +14,8 @@ import (
 )
 
 const (
+	// A database with a smaller block cache is tuned for a laptop, and keeps no resident rows.
+	minServerCacheBytes = 256 << 20
 	// A memtable has 1/memTableDivisor of the block cache's size, within these bounds. A larger one makes fewer sublevels.
 	memTableDivisor  = 16
 	minMemTableBytes = 16 << 20
@@ -42,9 +44,11 @@ type Options struct {
 	CacheOwner *DB
 }
 
+func (o Options) isServer() bool { return o.CacheBytes >= minServerCacheBytes }
+
 // getBlockBytes returns the size of the data blocks of new tables.
 func (o Options) getBlockBytes() int {
-	if o.CacheBytes >= minResidentCacheBytes {
+	if o.isServer() {
 		return serverBlockBytes
 	}
 	return laptopBlockBytes

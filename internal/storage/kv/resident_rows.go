@@ -13,8 +13,6 @@ import (
 )
 
 const (
-	// A database with a smaller block cache keeps no resident rows.
-	minResidentCacheBytes = 256 << 20
 	// Resident rows take at most maxResidentPercent of the block cache's memory. Tables are loaded up to maxLoadedPercent, which
 	// leaves them room to grow.
 	maxResidentPercent = 60

@@ -21,9 +21,10 @@ func (d *DB) ClaimResources() (release func()) {
 
 // ShrinkCache limits the block cache for work that reads each block once, until restore is called. Without a cache to
 // fill, those reads reuse warm memory. A cache above the default size only stops growing, and a smaller one that serves clients stays.
+// So does a server's, whose sparse lookups read the same filters and index blocks again and again.
 func (d *DB) ShrinkCache() (restore func()) {
 	isLarge := d.Options.CacheBytes > DefaultCacheBytes
-	if !isLarge && concurrent.IsCoreReserved() || d.Options.CacheOwner != nil || !d.hasDiskRoom() {
+	if d.Options.isServer() || !isLarge && concurrent.IsCoreReserved() || d.Options.CacheOwner != nil || !d.hasDiskRoom() {
 		return func() {}
 	}
 	keptBytes, memTables := d.Options.CacheBytes*scanCachePercent/100, d.Metrics().MemTable
