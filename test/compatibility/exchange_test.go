@@ -62,7 +62,7 @@ type endpoint struct {
 func openEndpoint(local *testNode, peerName string) *endpoint {
 	machine := replication.NewMachine(storetest.WrapStore(local.t, local.Store).Replica, 1)
 	isOutbound := peerName == "clinic"
-	link := machine.Connect(0, replication.LinkOptions{Member: peerName, IsOutbound: isOutbound, IsOneShot: isOutbound})
+	link := machine.Connect(0, replication.LinkOptions{Member: peerName, IsOutbound: isOutbound, IsOneShot: isOutbound, IsPeerVersion5: true})
 	opened := &endpoint{t: local.t, member: local.Identity.GetName(), machine: machine, link: link}
 	local.t.Cleanup(func() {
 		machine.Shutdown(context.Canceled)
@@ -75,7 +75,7 @@ func (e *endpoint) runUntilIdle(now time.Duration) {
 	for {
 		output := e.machine.Advance(now)
 		for _, envelope := range output.Messages {
-			e.sent = append(e.sent, recordedMessage{now, e.member, replication.AppendMessage(nil, envelope.Message)})
+			e.sent = append(e.sent, recordedMessage{now, e.member, e.link.AppendMessage(nil, envelope.Message)})
 		}
 		if e.isClosed = e.isClosed || len(output.Closed) > 0; len(output.Tasks) == 0 {
 			return

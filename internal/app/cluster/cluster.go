@@ -68,7 +68,7 @@ func (c *Cluster) AddNode(name string) (*Node, error) {
 		SQLAddress:  reserved.GetAddress(0),
 		HTTPAddress: reserved.GetAddress(1),
 		SyncAddress: reserved.GetAddress(2),
-		cluster:     c,
+		Binary:      c.options.Binary,
 		ports:       reserved,
 	}
 	c.mutex.Lock()
@@ -106,8 +106,12 @@ func (c *Cluster) ListNodes() []*Node {
 // RunCommand runs the binary to completion and returns its standard output. input can be nil. The error of a
 // failed command includes its standard error.
 func (c *Cluster) RunCommand(ctx context.Context, input io.Reader, arguments ...string) (string, error) {
+	return runCommand(ctx, c.options.Binary, input, arguments)
+}
+
+func runCommand(ctx context.Context, binary string, input io.Reader, arguments []string) (string, error) {
 	var output, diagnostics bytes.Buffer
-	command := exec.CommandContext(ctx, c.options.Binary, arguments...)
+	command := exec.CommandContext(ctx, binary, arguments...)
 	command.Stdin, command.Stdout, command.Stderr = input, &output, &diagnostics
 	if err := command.Run(); err != nil {
 		return output.String(), fmt.Errorf("meshdb %s: %w: %s", arguments[0], err, strings.TrimSpace(diagnostics.String()))

@@ -28,9 +28,10 @@ type Node struct {
 	SQLAddress  string
 	HTTPAddress string
 	SyncAddress string
+	// Binary is initially that of the cluster. It can be replaced while no process or command of the node runs.
+	Binary string
 
-	cluster *Cluster
-	ports   ports.Block
+	ports ports.Block
 
 	mutex        sync.Mutex
 	process      *process // nil while stopped
@@ -66,7 +67,7 @@ func (n *Node) Enrol(ctx context.Context, administrator, source *Node, inviteFla
 
 // RunCommand is Cluster.RunCommand with --data set to the node's directory, and its --key-file.
 func (n *Node) RunCommand(ctx context.Context, arguments ...string) (string, error) {
-	return n.cluster.RunCommand(ctx, nil, slices.Concat(arguments, n.ListDirectoryFlags())...)
+	return runCommand(ctx, n.Binary, nil, slices.Concat(arguments, n.ListDirectoryFlags()))
 }
 
 // GetTokenPath returns the file that holds the API token, which is also the password of the SQL account root.

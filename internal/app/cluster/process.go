@@ -85,7 +85,7 @@ func PinCommand(cores []int, arguments []string) []string {
 }
 
 func (n *Node) buildServeCommand(options ServeOptions) *exec.Cmd {
-	arguments := []string{n.cluster.options.Binary, "serve", "--exit-on-stdin-close",
+	arguments := []string{n.Binary, "serve", "--exit-on-stdin-close",
 		"--sql-listen", n.SQLAddress, "--http-listen", n.HTTPAddress, "--sync-listen", n.SyncAddress}
 	for _, address := range options.Peers {
 		arguments = append(arguments, "--peer", address)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"meshdb/internal/model/commit"
 	"meshdb/internal/model/schema"
 	"meshdb/internal/sql/engine"
 	"meshdb/internal/storage/store"
@@ -35,16 +36,16 @@ func Init(ctx context.Context, options Options, name string) (_ *Node, err error
 			return err
 		}
 		// The database precedes the identity, or a crash would leave a node that waits for a first copy.
-		if err := createDefaultDatabase(ctx, options, fileSystem, name); err != nil {
+		founder := membership.NewFounder(name)
+		if err := createDefaultDatabase(ctx, options, fileSystem, founder); err != nil {
 			return err
 		}
-		_, err := membership.CreateCluster(fileSystem, options.Directory, name)
-		return err
+		return founder.Save(fileSystem, options.Directory)
 	})
 }
 
-func createDefaultDatabase(ctx context.Context, options Options, fileSystem vfs.FS, name string) (err error) {
-	created, err := openStore(options, getStoreOptions(options, fileSystem, name))
+func createDefaultDatabase(ctx context.Context, options Options, fileSystem vfs.FS, founder *membership.Identity) (err error) {
+	created, err := openStore(options, getStoreOptions(options, fileSystem, founder))
 	if err != nil {
 		return err
 	}
@@ -54,7 +55,9 @@ func createDefaultDatabase(ctx context.Context, options Options, fileSystem vfs.
 	if err := transaction.ChangeSchema(schema.CreateDatabase(DefaultDatabase, schema.NewDatabaseCollation)); err != nil {
 		return err
 	}
-	_, err = transaction.Commit(ctx, store.CommitOptions{Author: engine.RootAccount, Message: "Create the cluster"})
+	_, err = transaction.Commit(ctx, store.CommitOptions{
+		Author: engine.RootAccount, Message: "Create the cluster", Settings: []commit.Setting{founder.SignClusterVersion(commit.LatestClusterVersion)},
+	})
 	return err
 }
 

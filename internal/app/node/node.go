@@ -138,8 +138,8 @@ func (n *Node) openParts() (err error) {
 		n.Network.WaitForDelivery(ctx, expired)
 		n.Network.RecordRepeatedValues(ctx)
 	}
-	storeOptions := getStoreOptions(n.options, n.fileSystem, n.Identity.GetName())
-	storeOptions.BeforePrune, storeOptions.IsScoped = preparePruning, n.Identity.IsScoped()
+	storeOptions := getStoreOptions(n.options, n.fileSystem, n.Identity)
+	storeOptions.BeforePrune = preparePruning
 	storeOptions.BeforeCollection = func() { n.Network.WithdrawEndedConfirmations() }
 	storeOptions.RefusesLocalWritesAfterRollback = true
 	storeOptions.GetFullNodeName = func() string { return n.Network.GetFullNodeName() }
@@ -210,15 +210,17 @@ func (n *Node) startServices() (err error) {
 	return nil
 }
 
-func getStoreOptions(options Options, fileSystem vfs.FS, name string) store.Options {
+func getStoreOptions(options Options, fileSystem vfs.FS, identity *membership.Identity) store.Options {
 	return store.Options{
-		Directory:   filepath.Join(options.Directory, storeDirectoryName),
-		FileSystem:  fileSystem,
-		Node:        name,
-		Now:         func() time.Time { return time.Now().Add(options.ClockOffset) },
-		Logger:      options.Logger,
-		CacheBytes:  options.CacheBytes,
-		SaveChanges: feed.SaveChanges,
+		Directory:            filepath.Join(options.Directory, storeDirectoryName),
+		FileSystem:           fileSystem,
+		Node:                 identity.GetName(),
+		IsScoped:             identity.IsScoped(),
+		Now:                  func() time.Time { return time.Now().Add(options.ClockOffset) },
+		Logger:               options.Logger,
+		CacheBytes:           options.CacheBytes,
+		SaveChanges:          feed.SaveChanges,
+		VerifyClusterVersion: identity.VerifyClusterVersion,
 	}
 }
 

@@ -68,8 +68,7 @@ func Repair(ctx context.Context, options Options, repairOptions RepairOptions, s
 	if r.report, err = loadRepairReport(r.fileSystem, options.Directory); err != nil {
 		return err
 	}
-	r.storeOptions = getStoreOptions(options, r.fileSystem, r.identity.GetName())
-	r.storeOptions.IsScoped = r.identity.IsScoped()
+	r.storeOptions = getStoreOptions(options, r.fileSystem, r.identity)
 	r.branches = branch.RepairOptions{
 		KeptDirectory: filepath.Join(options.Directory, keptDirectoryName, time.Now().UTC().Format("20060102-150405.000")),
 		IsOffline:     repairOptions.IsOffline, AllowsPartialResults: repairOptions.AllowsPartialResults, RecordReport: r.recordBranchReport,

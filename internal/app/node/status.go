@@ -15,6 +15,7 @@ type Status struct {
 	Node            string          `json:"node"`
 	Cluster         string          `json:"cluster"`
 	Version         string          `json:"version"`
+	ClusterVersion  uint64          `json:"cluster_version"` // zero if it is unreadable
 	IsAdministrator bool            `json:"administrator"`
 	IsServing       bool            `json:"serving"`
 	IsReady         bool            `json:"ready"`
@@ -66,6 +67,7 @@ func (n *Node) GetStatus() Status {
 		Traffic:         n.Network.GetTotals(),
 		Links:           append([]peer.Link{}, n.Network.ListLinks()...),
 	}
+	status.ClusterVersion, _ = view.GetClusterVersion() // DiskStatus reports the damage
 	status.EncryptionStatus = getEncryptionStatus(n.keys)
 	status.PendingHistoryCommitCount = view.GetGaps().CountCommits()
 	if err := n.CheckReady(); err != nil {

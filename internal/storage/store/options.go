@@ -53,6 +53,9 @@ type Options struct {
 	// IsScoped is set for a member that holds one scope. GetFullNodeName, if not nil, returns a full node for its refusals to name, or "".
 	IsScoped        bool
 	GetFullNodeName func() string
+	// VerifyClusterVersion returns the version in a record of commit.ClusterVersionCategory, or zero unless an administrator has signed it.
+	// It is nil for a store that belongs to no cluster, which is at commit.LatestClusterVersion.
+	VerifyClusterVersion func(record []byte) uint64
 
 	// The remaining options let tests and the simulator reach rare paths with little data.
 

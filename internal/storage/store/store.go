@@ -40,6 +40,7 @@ type Store struct {
 	format   migration.Format
 	// migratedFormatVersion is the result of GetMigratedFormatVersion.
 	migratedFormatVersion uint64
+	clusterVersion        atomic.Pointer[clusterVersionEntry]
 
 	collectionLock, mergeLock, writeLock lock
 	// exclusiveGate is held for writing by an exclusive transaction, and for reading by other small commits.

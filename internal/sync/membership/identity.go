@@ -115,13 +115,18 @@ func CreateCluster(fileSystem vfs.FS, directory, name string) (*Identity, error)
 	if _, err := LoadIdentity(fileSystem, directory); !errors.Is(err, ErrNotEnrolled) {
 		return nil, errors.Join(fmt.Errorf("%s already belongs to a cluster", directory), err)
 	}
+	identity := NewFounder(name)
+	return identity, identity.Save(fileSystem, directory)
+}
+
+// NewFounder returns the unsaved identity of a new cluster's first administrator. name has passed ValidateNewName.
+func NewFounder(name string) *Identity {
 	key, endorsementKey := generateKey(), generateKey()
-	identity := &Identity{
+	return &Identity{
 		key:             key,
 		chain:           &Chain{founderName: name, founderKey: getPublicKey(key), endorsementKey: getPublicKey(endorsementKey)},
 		endorsementSeed: endorsementKey.Seed(),
 	}
-	return identity, identity.Save(fileSystem, directory)
 }
 
 // LoadIdentity reads the identity in directory, or fails with ErrNotEnrolled.

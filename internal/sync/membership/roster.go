@@ -258,10 +258,11 @@ func ListSettingPrefixes() []string {
 	return prefixes
 }
 
-// ListSettingKeys returns the keys of all addresses and revocations, and of the selected enrolments.
+// ListSettingKeys returns the keys of all addresses, revocations and cluster versions, and of the selected enrolments.
 func (m *Roster) ListSettingKeys(isSelected func(*Certificate) bool) (keys []string) {
 	for setting, record := range m.records {
-		if record.revocation != nil || strings.HasPrefix(setting.key, addressPrefix) || record.enrolment != nil && isSelected(record.enrolment.GetLeaf()) {
+		isClusterVersion := record.signed != nil && record.signed.Category == CategoryClusterVersion
+		if isClusterVersion || record.revocation != nil || strings.HasPrefix(setting.key, addressPrefix) || record.enrolment != nil && isSelected(record.enrolment.GetLeaf()) {
 			keys = append(keys, setting.key)
 		}
 	}

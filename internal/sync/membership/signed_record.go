@@ -13,17 +13,18 @@ import (
 
 // The categories of signed records. A category is part of the setting's key and of the signed text.
 const (
-	CategoryRevocation = "revocation"
-	CategoryAccount    = "account"
-	CategoryScope      = "scope"
-	CategoryRecovery   = "recovery"
+	CategoryRevocation     = "revocation"
+	CategoryAccount        = "account"
+	CategoryScope          = "scope"
+	CategoryRecovery       = "recovery"
+	CategoryClusterVersion = commit.ClusterVersionCategory
 	// Any full node can sign a record of CategoryPin, and any member one of CategoryPassword.
 	CategoryPin      = "pin"
 	CategoryPassword = commit.PasswordCategory
 )
 
 // recordCategories lists the categories of a Record.
-var recordCategories = []string{CategoryAccount, CategoryScope, CategoryPin, CategoryPassword, CategoryRecovery}
+var recordCategories = []string{CategoryAccount, CategoryScope, CategoryPin, CategoryPassword, CategoryRecovery, CategoryClusterVersion}
 
 func (c *Certificate) canSignCategory(category string) bool {
 	return c.IsAdministrator || category == CategoryPassword || category == CategoryPin && !c.IsScoped

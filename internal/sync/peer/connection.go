@@ -156,6 +156,7 @@ func (n *Network) addConnectionLocked(now time.Duration, c *connection, options 
 	}
 	options.Member, options.IsOutbound, options.IsOneShot = c.member, c.isOutbound, c.isOneShot
 	options.AwaitsValues = c.isOneShot
+	options.IsPeerVersion5, options.MissingCapabilities = c.PeerVersions.Latest == 5, replication.ListMissingCapabilities(c.PeerVersions.Capabilities)
 	if known := n.getContactLocked(c.member); bytes.Equal(known.nodeKey, c.Peer.GetLeaf().NodeKey) {
 		options.Confirmed = append(options.Confirmed, known.lost...)
 	}
@@ -322,7 +323,7 @@ func (c *connection) writeGroup(messages []replication.Message) error {
 		defer concurrent.AcquireTransferCore(bulkWriteTimeout)()
 	}
 	for _, message := range messages {
-		c.encoded = replication.AppendMessage(c.encoded[:0], message)
+		c.encoded = c.link.AppendMessage(c.encoded[:0], message)
 		err := transport.WriteFrame(c.Writer, c.encoded)
 		// The peer can read nothing of a TLS record until all of it has crossed the link.
 		if err == nil && c.Writer.Buffered() >= minFlushedBytes {

@@ -56,12 +56,12 @@ func TestBothNodesNameTheOneToUpgrade(t *testing.T) {
 	laptop := server.addMember("laptop")
 	written := laptop.writeNote(8)
 	for _, test := range []struct {
-		semantics       uint64
+		version         uint64
 		code, olderName string
-	}{{commit.SemanticsVersion - 1, ProblemUpgradeThisNode, "laptop"}, {commit.SemanticsVersion + 1, ProblemUpgradePeer, "server"}} {
+	}{{commit.OldestClusterVersion - 1, ProblemUpgradeThisNode, "laptop"}, {commit.LatestClusterVersion + 1, ProblemUpgradePeer, "server"}} {
 		var err error
 		identity := laptop.network.identity
-		laptop.network.tlsConfig, err = transport.NewTLSConfigWithVersions(identity.GetPrivateKey(), identity.GetChain(), transport.Versions{Protocol: transport.LocalVersions.Protocol, Semantics: test.semantics})
+		laptop.network.tlsConfig, err = transport.NewTLSConfigWithVersions(identity.GetPrivateKey(), identity.GetChain(), transport.Versions{Oldest: test.version, Latest: test.version})
 		require.NoError(t, err)
 		require.ErrorContains(t, laptop.trySync(server.address), "upgrade meshdb on "+test.olderName)
 		server.waitForLog("upgrade meshdb on " + test.olderName)

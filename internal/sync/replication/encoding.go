@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"reflect"
-	"slices"
 
 	"meshdb/internal/base/wire"
 	"meshdb/internal/model/causal"
@@ -15,7 +14,7 @@ import (
 // ErrProtocol reports a message that is malformed, above a limit, or not allowed in the link's state.
 var ErrProtocol = errors.New("protocol violation")
 
-// messageTypes is indexed by the first byte of an encoded message.
+// messageTypes has those of version 5, and is indexed by the first byte of an encoded message. See also addedMessageTypes.
 var messageTypes = []reflect.Type{
 	reflect.TypeFor[Hello](), reflect.TypeFor[Close](), reflect.TypeFor[Summary](), reflect.TypeFor[AncestryQuery](),
 	reflect.TypeFor[Ancestry](), reflect.TypeFor[Comparison](), reflect.TypeFor[Announcement](),
@@ -32,22 +31,53 @@ var messageTypes = []reflect.Type{
 
 func getMessageType(message Message) reflect.Type { return reflect.TypeOf(message).Elem() }
 
-// AppendMessage appends the encoding of message, without a length.
+// findMessageType returns the type of the messages whose first byte is number.
+func findMessageType(number byte) reflect.Type {
+	if int(number) < len(messageTypes) {
+		return messageTypes[number]
+	} else if added := addedMessageTypes[number]; added != nil {
+		return added
+	}
+	return reflect.TypeFor[unknownMessage]()
+}
+
+// typeNumbers is the inverse of findMessageType.
+var typeNumbers = func() map[reflect.Type]byte {
+	numbers := map[reflect.Type]byte{}
+	for number := range unknownMessageType + 1 {
+		numbers[findMessageType(byte(number))] = byte(number)
+	}
+	return numbers
+}()
+
+func getTypeNumber(message Message) byte {
+	number, isListed := typeNumbers[getMessageType(message)]
+	if !isListed {
+		panic(fmt.Sprintf("addedMessageTypes lacks %T", message))
+	}
+	return number
+}
+
+// AppendMessage appends the encoding of message, without a length. A driver uses Link.AppendMessage.
 func AppendMessage(buffer []byte, message Message) []byte {
-	encoder := coder{output: append(buffer, byte(slices.Index(messageTypes, getMessageType(message))))}
+	return appendMessage(coder{output: buffer}, message)
+}
+
+func appendMessage(encoder coder, message Message) []byte {
+	encoder.output = append(encoder.output, getTypeNumber(message))
 	message.code(&encoder)
 	return encoder.output
 }
 
 // DecodeMessage decodes the output of AppendMessage. The result aliases encoded.
 func DecodeMessage(encoded []byte) (Message, error) {
-	if len(encoded) == 0 || int(encoded[0]) >= len(messageTypes) {
-		return nil, fmt.Errorf("%w: unknown message type %x", ErrProtocol, encoded[:min(1, len(encoded))])
+	if len(encoded) == 0 {
+		return nil, fmt.Errorf("%w: empty message", ErrProtocol)
 	}
-	message := reflect.New(messageTypes[encoded[0]]).Interface().(Message)
+	message := reflect.New(findMessageType(encoded[0])).Interface().(Message)
 	decoder := coder{isDecoding: true, input: wire.NewReader(encoded[1:])}
 	message.code(&decoder)
-	if err := decoder.input.Finish(); err != nil {
+	if err := decoder.finishValue(); err != nil {
 		return nil, fmt.Errorf("%w: %s message: %w", ErrProtocol, getMessageType(message).Name(), err)
 	}
 	return message, nil
@@ -56,9 +86,9 @@ func DecodeMessage(encoded []byte) (Message, error) {
 // coder encodes or decodes fields, so that a message's layout is written once. It writes to a field only
 // when decoding.
 type coder struct {
-	isDecoding bool
-	input      wire.Reader
-	output     []byte
+	isDecoding, omitsNumberedFields bool
+	input                           wire.Reader
+	output                          []byte
 }
 
 func (c *coder) requireValid(isValid bool) {

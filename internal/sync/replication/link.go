@@ -34,6 +34,10 @@ type LinkOptions struct {
 	// IsPeerScoped says that the member's certificate is a scoped one. PeerBaseCommitCount is then the last Link.CountConfirmed.
 	IsPeerScoped        bool
 	PeerBaseCommitCount uint64
+	// IsPeerVersion5 says that the peer runs the release of cluster version 5, which has no Capability.
+	IsPeerVersion5 bool
+	// MissingCapabilities lists the Capabilities that the peer lacks.
+	MissingCapabilities []Capability
 }
 
 // Link is the protocol state of one connection. Its methods need the same exclusion as its machine's.
@@ -131,7 +135,7 @@ func (l *Link) ListLost() []causal.Dot { return l.comparison.lost }
 func (l *Link) ListLostByPeer() []causal.Dot { return l.comparison.lostByPeer }
 
 func (l *Link) send(message Message) {
-	if !l.isClosed && isAllowed(message, l.machine.scopes.isScoped, l.options.IsPeerScoped) {
+	if !l.isClosed && l.isReadableByPeer(message) && isAllowed(message, l.machine.scopes.isScoped, l.options.IsPeerScoped) {
 		l.liveness.observeSent(message)
 		l.machine.output.Messages = append(l.machine.output.Messages, Envelope{l, message})
 	}

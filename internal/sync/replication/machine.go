@@ -187,6 +187,9 @@ func (m *Machine) Receive(now time.Duration, link *Link, message Message) {
 		return
 	}
 	link.liveness.observeMessage(message)
+	if _, isUnknown := message.(*unknownMessage); isUnknown {
+		return
+	}
 	if err := m.dispatch(link, message); err != nil {
 		m.Abort(link, err)
 	}

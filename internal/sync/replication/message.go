@@ -6,7 +6,8 @@ import (
 	"meshdb/internal/sync/snapshot"
 )
 
-// ProtocolVersion is the version of the messages in this file. Both sides of a link must have the same.
+// ProtocolVersion is the version of the positional fields of messageTypes. Both sides of a link must have the same, so later
+// additions are a Capability or use extension.go.
 const ProtocolVersion = 5
 
 // Message is one of the pointer types in this file. A message is immutable once it is sent.

@@ -1,5 +1,5 @@
 // Package transport opens TLS connections between members, and divides them into frames. It proves that the peer holds the
-// key of its certificate chain and has the same versions. The caller verifies the chain before it sends any data.
+// key of its certificate chain and supports a common cluster version. The caller verifies the chain before it sends any data.
 package transport
 
 import (
@@ -41,7 +41,7 @@ func NewTLSConfig(key ed25519.PrivateKey, own *membership.Chain) (*tls.Config, e
 }
 
 func NewTLSConfigWithVersions(key ed25519.PrivateKey, own *membership.Chain, presented Versions) (*tls.Config, error) {
-	extensions := []pkix.Extension{{Id: chainExtensionID, Value: own.Encode()}, presented.encode()}
+	extensions := append([]pkix.Extension{{Id: chainExtensionID, Value: own.Encode()}}, presented.encode()...)
 	template := &x509.Certificate{Subject: pkix.Name{CommonName: own.GetLeaf().Name}, ExtraExtensions: extensions}
 	encoded, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
 	var leaf *x509.Certificate
@@ -70,6 +70,8 @@ type Channel struct {
 	Reader   *bufio.Reader
 	Writer   *bufio.Writer
 	Peer     *membership.Chain
+	// PeerVersions is what the peer's build supports.
+	PeerVersions Versions
 }
 
 func DialSocket(ctx context.Context, address string) (net.Conn, error) {
@@ -120,16 +122,15 @@ func extractChain(presented *x509.Certificate, config *tls.Config) (*membership.
 	if bytes.Equal(presented.Raw, config.Certificates[0].Certificate[0]) {
 		return nil, ErrSelfConnection
 	}
-	for _, extension := range presented.Extensions {
-		if extension.Id.Equal(chainExtensionID) {
-			peer, err := membership.DecodeChain(extension.Value)
-			if err == nil && !ed25519.PublicKey(peer.GetLeaf().NodeKey).Equal(presented.PublicKey) {
-				err = fmt.Errorf("%w: the peer does not hold the key of %s", membership.ErrRefused, peer.GetLeaf().Name)
-			}
-			return peer, err
-		}
+	encoded := findExtension(presented, chainExtensionID)
+	if encoded == nil {
+		return nil, fmt.Errorf("%w: the peer's certificate is not that of a meshdb node", membership.ErrRefused)
 	}
-	return nil, fmt.Errorf("%w: the peer's certificate is not that of a meshdb node", membership.ErrRefused)
+	peer, err := membership.DecodeChain(encoded)
+	if err == nil && !ed25519.PublicKey(peer.GetLeaf().NodeKey).Equal(presented.PublicKey) {
+		err = fmt.Errorf("%w: the peer does not hold the key of %s", membership.ErrRefused, peer.GetLeaf().Name)
+	}
+	return peer, err
 }
 
 // BufferGreeting leaves the greeting for the next flush.

@@ -1,70 +1,86 @@
 package transport
 
 import (
-	"cmp"
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"encoding/asn1"
-	"encoding/binary"
+	"encoding/json"
 	"fmt"
 
-	"meshdb/internal/base/wire"
 	"meshdb/internal/model/commit"
 	"meshdb/internal/sync/replication"
 )
 
-// versionExtensionID is the X.509 extension that carries a node's versions. They are thus known before the greeting,
-// which is the only message in which a node of version 1 accepts a reason for its refusal.
-var versionExtensionID = asn1.ObjectIdentifier{2, 999, 1, 2}
+// versionExtensionID is the X.509 extension that carries a node's Versions as JSON. They are thus known before the greeting, so that
+// negotiation takes no round trip.
+var versionExtensionID = asn1.ObjectIdentifier{2, 999, 1, 3}
 
-// Versions must be equal on two nodes that sync.
-type Versions struct{ Protocol, Semantics uint64 }
-
-var LocalVersions = Versions{replication.ProtocolVersion, commit.SemanticsVersion}
-
-func (v Versions) encode() pkix.Extension {
-	return pkix.Extension{Id: versionExtensionID, Value: binary.AppendUvarint(binary.AppendUvarint(nil, v.Protocol), v.Semantics)}
+// Versions is what a node's build supports. Two nodes sync if their ranges of cluster versions overlap.
+type Versions struct {
+	Oldest       uint64                   `json:"oldest"`
+	Latest       uint64                   `json:"latest"`
+	Capabilities []replication.Capability `json:"capabilities,omitempty"`
 }
 
-// extractVersions returns the versions in a certificate. Version 1 has no such extension.
-func extractVersions(presented *x509.Certificate) Versions {
+// LocalVersions is that of this build.
+var LocalVersions = Versions{commit.OldestClusterVersion, commit.LatestClusterVersion, replication.Capabilities}
+
+func (v Versions) encode() []pkix.Extension {
+	encoded, _ := json.Marshal(v) // cannot fail
+	return []pkix.Extension{encodeLegacyVersion(v.Oldest), {Id: versionExtensionID, Value: encoded}}
+}
+
+func findExtension(presented *x509.Certificate, id asn1.ObjectIdentifier) []byte {
 	for _, extension := range presented.Extensions {
-		if extension.Id.Equal(versionExtensionID) {
-			reader := wire.NewReader(extension.Value)
-			return Versions{reader.ReadUvarint(), reader.ReadUvarint()}
+		if extension.Id.Equal(id) {
+			return extension.Value
 		}
 	}
-	return Versions{1, 1}
+	return nil
 }
 
-// VersionError reports a peer with other versions. Its text is right on both nodes.
+func extractVersions(presented *x509.Certificate) (versions Versions) {
+	if json.Unmarshal(findExtension(presented, versionExtensionID), &versions) != nil {
+		version := extractLegacyVersion(presented)
+		return Versions{Oldest: version, Latest: version}
+	}
+	return versions
+}
+
+func (v Versions) describe() string {
+	if v.Oldest == v.Latest {
+		return fmt.Sprint("version ", v.Latest)
+	}
+	return fmt.Sprintf("versions %d to %d", v.Oldest, v.Latest)
+}
+
+// VersionError reports a peer without a common version. Its text is right on both nodes.
 type VersionError struct {
 	localName, PeerName string
-	local, peer         Versions
+	local, Peer         Versions
 }
 
-func (e *VersionError) IsLocalOlder() bool {
-	return cmp.Or(cmp.Compare(e.local.Protocol, e.peer.Protocol), cmp.Compare(e.local.Semantics, e.peer.Semantics)) < 0
-}
+// IsLocalOlder reports whether this node is the one to upgrade.
+func (e *VersionError) IsLocalOlder() bool { return e.local.Latest < e.Peer.Latest }
 
 func (e *VersionError) Error() string {
 	olderName := e.PeerName
 	if e.IsLocalOlder() {
 		olderName = e.localName
 	}
-	return fmt.Sprintf("%s has protocol version %d and semantics version %d, and %s has versions %d and %d; upgrade meshdb on %s",
-		e.PeerName, e.peer.Protocol, e.peer.Semantics, e.localName, e.local.Protocol, e.local.Semantics, olderName)
+	return fmt.Sprintf("%s supports cluster %s, and %s supports %s; upgrade meshdb on %s", e.PeerName, e.Peer.describe(), e.localName, e.local.describe(), olderName)
 }
 
 func (e *VersionError) Unwrap() error { return replication.ErrVersionMismatch }
 
-// checkVersions refuses the peer of c, and closes c, unless its versions are those in the certificate own.
+// checkVersions sets c.PeerVersions. It refuses the peer, and closes c, unless they overlap those in the certificate own.
 func (c *Channel) checkVersions(own *x509.Certificate) error {
-	local, peer := extractVersions(own), extractVersions(c.stream.ConnectionState().PeerCertificates[0])
-	if local == peer {
+	local := extractVersions(own)
+	c.PeerVersions = extractVersions(c.stream.ConnectionState().PeerCertificates[0])
+	if max(local.Oldest, c.PeerVersions.Oldest) <= min(local.Latest, c.PeerVersions.Latest) {
 		return nil
 	}
-	mismatch := &VersionError{own.Subject.CommonName, c.Peer.GetLeaf().Name, local, peer}
+	mismatch := &VersionError{own.Subject.CommonName, c.Peer.GetLeaf().Name, local, c.PeerVersions}
 	_ = c.Refuse(mismatch) // its result would blame the credentials
 	return mismatch
 }

@@ -47,6 +47,8 @@ type cluster struct {
 	// encryptionRandom is apart from random, so that the choice of encrypted disks changes no history.
 	encryptionRandom *rand.Rand
 	keystreams       encryptiontest.Audit
+	// version5Random, unless nil, chooses the connections that use the protocol of cluster version 5.
+	version5Random *rand.Rand
 }
 
 // newEmptyCluster returns a cluster without nodes. If the test fails, it logs the steps.
@@ -54,6 +56,9 @@ func newEmptyCluster(t testing.TB, seed uint64) *cluster {
 	source := rand.NewPCG(seed, seed)
 	c := &cluster{checker: newChecker(t), random: rand.New(source), source: source, paths: PathCounts{}, racedCommits: map[causal.Dot]bool{}}
 	c.encryptionRandom = rand.New(rand.NewPCG(seed, ^seed))
+	if seed%4 == 3 {
+		c.version5Random = rand.New(rand.NewPCG(^seed, seed))
+	}
 	t.Cleanup(func() {
 		if _, err := c.keystreams.GetResult(); err != nil {
 			t.Errorf("%v", err)

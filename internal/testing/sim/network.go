@@ -43,6 +43,7 @@ func (n *node) connect(peer *node, isOneShot bool) {
 	n.logStep("connection to %s, one-shot %t", peer.label, isOneShot)
 	opened := &connection{{node: n}, {node: peer}}
 	n.connections = append(n.connections, opened)
+	isVersion5 := n.version5Random != nil && n.version5Random.IntN(2) == 0
 	for index := range opened {
 		end := &opened[index]
 		if end.node.machine == nil {
@@ -50,6 +51,7 @@ func (n *node) connect(peer *node, isOneShot bool) {
 			end.node.lastLinks = map[string]*replication.Link{}
 		}
 		options := replication.LinkOptions{Member: opened[1-index].node.GetOptions().Node, IsOneShot: isOneShot && index == 0}
+		options.IsPeerVersion5 = isVersion5
 		if last := end.node.lastLinks[options.Member]; last != nil && last.IsCompared() {
 			options.Baselines = last.ListBaselines()
 		}
@@ -72,7 +74,7 @@ func (n *node) advanceMachine() {
 	n.waitingTasks, n.deadline = append(n.waitingTasks, output.Tasks...), output.Deadline
 	for _, envelope := range output.Messages {
 		if _, remote := n.findEndpoints(envelope.Link); remote != nil {
-			remote.inbox = append(remote.inbox, replication.AppendMessage(nil, envelope.Message))
+			remote.inbox = append(remote.inbox, envelope.Link.AppendMessage(nil, envelope.Message))
 		}
 	}
 	for _, link := range output.Closed {

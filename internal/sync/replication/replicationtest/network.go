@@ -80,6 +80,8 @@ type Node struct {
 	MaxTaskDelay time.Duration
 	// TaskDuration can be set by a running task, whose result then arrives that much later.
 	TaskDuration time.Duration
+	// IsVersion5 makes both sides of the node's later links use the protocol of cluster version 5, without any capability.
+	IsVersion5 bool
 
 	network   *Network
 	ends      map[*replication.Link]*End
@@ -214,7 +216,7 @@ func (n *Network) ConnectWithOptions(from, to *Node, path Path, options replicat
 	options.Member, options.IsOutbound, options.IsPeerScoped = to.Name, true, to.isScoped
 	near, far := &End{node: from, Path: path}, &End{node: to, Path: path}
 	near.Peer, far.Peer = far, near
-	far.open(replication.LinkOptions{Member: from.Name, IsPeerScoped: from.isScoped})
+	far.open(replication.LinkOptions{Member: from.Name, IsPeerScoped: from.isScoped, MissingCapabilities: options.MissingCapabilities})
 	if options.IsOneShot && to.isScoped {
 		to.Step(func() { far.Link.SetPeerOneShot() })
 	}
@@ -227,6 +229,7 @@ func (e *End) open(options replication.LinkOptions) {
 		if last := e.node.lastLinks[options.Member]; last != nil && last.IsCompared() {
 			options.Baselines = last.ListBaselines()
 		}
+		options.IsPeerVersion5 = e.node.IsVersion5 || e.Peer.node.IsVersion5
 		e.Link = e.node.Machine.Connect(e.node.network.Now, options)
 		e.node.lastLinks[options.Member] = e.Link
 		e.node.ends[e.Link] = e
@@ -254,7 +257,7 @@ func (e *End) send(message replication.Message, isNewRecord bool) {
 	if e.Rewrite != nil {
 		message = e.Rewrite(message)
 	}
-	encoded := replication.AppendMessage(nil, message)
+	encoded := e.Link.AppendMessage(nil, message)
 	byteCount := len(binary.AppendUvarint(nil, uint64(len(encoded)))) + len(encoded)
 	if _, isData := message.(*replication.Data); isNewRecord || isData {
 		byteCount += RecordOverheadBytes
