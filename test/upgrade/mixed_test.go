@@ -33,10 +33,10 @@ func writeConcurrently(server, laptop member) (serverPhoto, laptopPhoto string) 
 	server.runSQL(`UPDATE patients SET note = 'server', balance = balance + 5, status = 'waiting' WHERE id = 1;
 		DELETE FROM patients WHERE id = 2; INSERT INTO patients (id, clinic, chart) VALUES (5, 1, 'c5'); UPDATE patients SET clinic = 1 WHERE id = 3;
 		ALTER TABLE patients ADD COLUMN language VARCHAR(8) NOT NULL DEFAULT 'en'; CREATE INDEX by_note ON visits (note);
-		UPDATE drugs SET name = 'wrong'; CALL mesh_revert(mesh_last_commit())`)
+		UPDATE visits SET id = 11 WHERE id = 1; UPDATE drugs SET name = 'wrong'; CALL mesh_revert(mesh_last_commit())`)
 	laptop.runSQL(`UPDATE patients SET note = 'laptop', balance = balance + 7, status = 'seen' WHERE id = 1;
 		INSERT INTO visits (id, patient_id) VALUES (5, 2); INSERT INTO patients (id, clinic, chart) VALUES (6, 1, 'c5');
-		UPDATE visits SET id = 11 WHERE id = 1; INSERT INTO drugs VALUES (2, 'quinine')`)
+		UPDATE visits SET note = 'edited' WHERE id = 1; INSERT INTO drugs VALUES (2, 'quinine')`)
 	return server.insertPhoto(100), laptop.insertPhoto(200)
 }
 
