@@ -133,7 +133,7 @@ func TestMalformedMessagesCloseTheConnection(t *testing.T) {
 	for expectedLog, sent := range map[string][]byte{
 		"is above the limit":            {0xff, 0xff, 0xff, 0xff, 0x0f},
 		"is truncated":                  {100, 1, 2, 3},
-		"unknown message type":          {1, 200},
+		"empty message":                 {2, 200, 1, 0},
 		"Summary message: malformed":    {2, 2, 7},
 		"unexpected Announcement":       {3, 6, 0, 0},
 		"speaks version 9 and its peer": {4, 0, 9, 1, 2},
