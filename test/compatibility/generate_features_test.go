@@ -26,7 +26,7 @@ const featuresScript = `
 	CALL mesh_set_policy('stock', 'counted_by', 'latest');
 	CALL mesh_set_local('sessions');
 	CALL mesh_set_scope_root('patients', 'clinic');
-	CALL mesh_set_scope_table('stock', 'shared');
+	CALL mesh_set_scope_table('stock', 'shared_writable');
 	CALL mesh_set_scope('east', '[1]');
 	INSERT INTO sessions VALUES (7);
 	INSERT INTO stock VALUES (1, 100, 'nobody');

@@ -23,7 +23,7 @@ func TestScopedRepairRepeatsLostWritesOfOtherNodes(t *testing.T) {
 	t.Parallel()
 	const drugSchema = `CREATE TABLE archive (id INT PRIMARY KEY);
 CREATE TABLE drugs (id INT PRIMARY KEY, stock INT COMMENT 'mesh:merge=sum', highest INT COMMENT 'mesh:merge=max', latest INT COMMENT 'mesh:merge=latest', dose INT);
-INSERT INTO drugs VALUES (1, 100, 9, 1, 5), (2, 0, 0, 0, 0); CALL mesh_set_scope_table('drugs', 'shared')`
+INSERT INTO drugs VALUES (1, 100, 9, 1, 5), (2, 0, 0, 0, 0); CALL mesh_set_scope_table('drugs', 'shared_writable')`
 	const listRows = `SELECT CONCAT_WS(' ', id, patient_id, CAST(note AS CHAR)) AS line FROM visits UNION ALL SELECT CONCAT_WS(' ', id, clinic, chart) FROM patients
 UNION ALL SELECT CONCAT_WS(' ', id, stock, highest, latest, dose) FROM drugs ORDER BY line`
 	// The stale laptop downloads between the two functions, and the current one after both.

@@ -19,8 +19,6 @@ type unionIndex struct {
 	parts []sql.IndexLookup
 	// rangeParts are the parts without an equality, which can hold much of the table.
 	rangeParts []sql.IndexLookup
-	// equalityLookups has, for each part, all lookups by equality that contain the rows of its alternative.
-	equalityLookups [][]sql.IndexLookup
 }
 
 // MaxIndexedTermCount bounds the terms of an AND, OR or NOT IN from which go-mysql-server derives index ranges, in
@@ -44,14 +42,12 @@ func (t *table) lookUpDisjunction(ctx *sql.Context, condition sql.Expression) sq
 		var bestMatchCount int
 		var best sql.IndexLookup
 		var bestRowCount float64
-		var equalityLookups []sql.IndexLookup
 		for _, listed := range t.indexes {
 			index := listed.(*Index)
 			if index.IsPrimary() {
 				union.Index = index
 			}
 			if lookup, matchCount := index.lookUpBounds(bounds); matchCount > 0 {
-				equalityLookups = append(equalityLookups, lookup)
 				if rowCount := index.EstimateRowCount(ctx, matchCount); best.IsEmpty() || rowCount < bestRowCount {
 					best, bestRowCount, bestMatchCount = lookup, rowCount, matchCount
 				}
@@ -64,7 +60,6 @@ func (t *table) lookUpDisjunction(ctx *sql.Context, condition sql.Expression) sq
 		} else if bestMatchCount == 0 {
 			union.rangeParts = append(union.rangeParts, best)
 		}
-		union.equalityLookups = append(union.equalityLookups, equalityLookups)
 		union.parts, hasOtherConditions = append(union.parts, best), hasOtherConditions || bestMatchCount < len(conditions)
 	}
 	hasSeveralIndexes := slices.ContainsFunc(union.parts, func(part sql.IndexLookup) bool { return part.Index != union.parts[0].Index })

@@ -73,7 +73,7 @@ func (w rowWriter) writeRow(table *schema.Table, before, after []value.Value) er
 }
 
 func (w rowWriter) deleteRow(table *schema.Table, before []value.Value) error {
-	if err := cmp.Or(w.checkScopeReads(table, before), w.checkOutsideInserts(table, before)); err != nil {
+	if err := cmp.Or(w.checkWriteRights(table, before, nil), w.checkOutsideInserts(table, before)); err != nil {
 		return err
 	}
 	if err := w.traceWrite(table, before, nil); err != nil {

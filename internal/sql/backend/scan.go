@@ -50,7 +50,7 @@ func (t *table) openScan(ctx *sql.Context, lookup sql.IndexLookup) (_ sql.RowIte
 			err = scan.avoidWideRanges()
 		}
 	}
-	if err := cmp.Or(err, scan.traceLookup(ctx, lookup)); err != nil {
+	if err := cmp.Or(err, scan.startSearchChecks(ctx)); err != nil {
 		return nil, err
 	}
 	scan.startSkipScan(lookup.IsEmpty())
@@ -78,6 +78,12 @@ type Scan struct {
 	testedColumns, untestedColumns []int
 	// eagerCondition has the conjuncts of condition that read no lazy column, and lazyCondition the others. Both are nil unless both exist.
 	eagerCondition, lazyCondition sql.Expression
+
+	// hasSubquery is true if condition has one.
+	hasSubquery bool
+	verifiers   []searchVerifier
+	// unansweredTable is set until a scan whose search needsOneRow has returned that.
+	unansweredTable *schema.Table
 
 	remaining []keyRange
 	current   keyRange
@@ -116,18 +122,17 @@ func (s *Scan) isLazyColumn(column int) bool {
 // partitionColumns divides the scan's columns by whether condition can read them.
 func (s *Scan) partitionColumns(ctx *sql.Context, condition sql.Expression) (tested, untested []int) {
 	var fields []int
-	hasSubquery := false
 	sql.Inspect(ctx, condition, func(_ *sql.Context, inspected sql.Expression) bool {
 		switch inspected := inspected.(type) {
 		case *expression.GetField:
 			fields = append(fields, inspected.Index()-len(s.prefix))
 		case *plan.Subquery:
-			hasSubquery = true
+			s.hasSubquery = true
 		}
 		return true
 	})
 	for _, column := range s.table.readColumns {
-		if hasSubquery || slices.Contains(fields, column) {
+		if s.hasSubquery || slices.Contains(fields, column) {
 			tested = append(tested, column)
 		} else {
 			untested = append(untested, column)
@@ -144,6 +149,9 @@ func (s *Scan) Next(ctx *sql.Context) (sql.Row, error) {
 		}
 		key, values, err := s.readNext(ctx)
 		if err != nil {
+			if s.unansweredTable != nil {
+				s.transaction.scopeReads.inexactTable = s.unansweredTable
+			}
 			return nil, err
 		}
 		if values == nil {
@@ -162,11 +170,15 @@ func (s *Scan) Next(ctx *sql.Context) (sql.Row, error) {
 		if isReturned && s.locks != nil && !s.locks.holdsRanges {
 			isReturned, err = s.lockScannedRow(key)
 		}
+		if err == nil && s.verifiers != nil {
+			err = s.verifySearches(ctx, values, isReturned)
+		}
 		if err != nil {
 			return nil, err
 		} else if !isReturned {
 			continue
 		}
+		s.unansweredTable = nil
 		if s.transaction.readNumbers.addRow(s.reads, key); s.cursor != nil && s.cursor.tracked != nil {
 			s.cursor.tracked.read.AddMatchedRow(key)
 		}

@@ -274,7 +274,7 @@ func (w rowWriter) checkScope(table *schema.Table, before, after []value.Value) 
 	if ids, position := &transaction.Statement.InsertIDs, findAutoIncrementPosition(table); position >= 0 {
 		write.hasGeneratedNumber = ids.next < ids.end && getPositiveKey(after[position]) == ids.next && generatesUnusedKeys(w.ctx)
 	}
-	if err := cmp.Or(w.checkScopeReads(table, before), w.checkFormerDuplicate(table, before, after)); err != nil {
+	if err := cmp.Or(w.checkWriteRights(table, before, after), w.checkFormerDuplicate(table, before, after)); err != nil {
 		return err
 	}
 	write.actsOnDuplicates, write.allowsOrphans = transaction.Statement.ActsOnDuplicates, !checksForeignKeys(w.ctx)
@@ -283,6 +283,31 @@ func (w rowWriter) checkScope(table *schema.Table, before, after []value.Value) 
 		w.ctx.Warn(mysql.ERUnknownError, "%s", warning)
 	}
 	return err
+}
+
+// checkWriteRights refuses a scoped node's change of an existing row of a shared table, and a new owner that the node lacks.
+func (w rowWriter) checkWriteRights(table *schema.Table, before, after []value.Value) error {
+	t, view := getTransaction(w.ctx), w.source.GetView()
+	if !t.provider.isScoped || table.IsLocal || isTemporary(w.source.branchName) {
+		return nil
+	}
+	t.scopeReads.recordScopedWrite(table, after)
+	held, err := t.provider.loadHeldScope(view)
+	if err != nil {
+		return err
+	}
+	switch rule := held.ByTable[table.ID]; {
+	case rule == nil:
+	case rule.Kind == scope.KindShared && before != nil && !rule.IsWritable:
+		return view.CheckFullNode(fmt.Sprintf("updating or deleting a row of the shared table %s, whose rule is not shared_writable,", table.Name))
+	case rule.Kind == scope.KindOwned && (!w.checksForeignKeys || !rule.IsEnforced()): // otherwise checkParents does
+		if owner := cascade.EncodeReference(rule.OwnerKey, after); owner != "" && owner != cascade.EncodeReference(rule.OwnerKey, before) {
+			if isKnown, err := w.source.knowsEntry(rule.Parent.Table, rule.Parent.Table.Primary, []byte(owner)); !isKnown {
+				return cmp.Or(err, view.CheckFullNode(fmt.Sprintf("a row of table %s whose owner in table %s is outside the scope", table.Name, rule.Parent.Table.Name)))
+			}
+		}
+	}
+	return nil
 }
 
 // reportAbsentParent returns the error for a new reference by key, in the row with values, to a parent that the node lacks. If the parent can be
@@ -308,11 +333,22 @@ func newOutsideParentError(view *store.View, key *schema.ForeignKey, values []va
 
 // checkLoadedReferences refuses a loaded row whose parent a scoped node lacks. The store's commit takes such a parent for an outside row.
 func (l *Load) checkLoadedReferences(ctx *sql.Context) (err error) {
-	if !l.provider.isScoped || !checksForeignKeys(ctx) {
+	if !l.provider.isScoped {
 		return nil
 	}
+	_, own, err := l.provider.findScopeRule(l.source.GetView(), l.table.definition)
+	if err != nil {
+		return err
+	}
+	var keys []*schema.ForeignKey
+	if checksForeignKeys(ctx) {
+		keys = slices.Clip(l.table.definition.ForeignKeys)
+	}
+	if own != nil && own.OwnerKey != nil && !slices.Contains(keys, own.OwnerKey) {
+		keys = append(keys, own.OwnerKey)
+	}
 	reader := rowWriter{rowLocker: rowLocker{source: l.source}}
-	for _, key := range l.table.definition.ForeignKeys {
+	for _, key := range keys {
 		if key.Parent == nil {
 			continue
 		} else if _, rule, err := l.provider.findScopeRule(l.source.GetView(), key.Parent); err != nil {

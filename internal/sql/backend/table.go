@@ -43,8 +43,8 @@ type table struct {
 	distinctPrefix indexPrefix
 	// readLock is nil unless a locking clause covers this reference to the table.
 	readLock *ReadLock
-	// isSorted is true on a scoped node if an ORDER BY covers this reference to the table, even if an index has replaced its sort.
-	isSorted bool
+	// references is nil unless MarkSearches has found this use of the table.
+	references []*tableReference
 }
 
 var (
@@ -325,7 +325,7 @@ func (t *table) RowCount(ctx *sql.Context) (count uint64, isExact bool, err erro
 		return 0, false, err
 	}
 	isExact = transaction.Statement.IsQuery && !transaction.Statement.LocksRows && !source.HasChanges() && transaction.dependencies == nil &&
-		t.past == nil && transaction.checkInScope(t) == nil
+		t.past == nil && t.references == nil && transaction.checkInScope(t) == nil
 	return uint64(source.countRows(t.definition)), isExact, nil
 }
 

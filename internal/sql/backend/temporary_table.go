@@ -170,7 +170,6 @@ func (t *Transaction) TruncateTemporaryTable(name TableName) {
 	emptied := t.findTemporaryTable(name)
 	emptied.replaceTransaction(t.provider.store.BeginDetached(emptied.GetCatalog()))
 	emptied.isChanged, emptied.lastKey, emptied.replacedRowCount, emptied.inputs = true, 0, 0, nil
-	t.scopeReads.clearTemporaryTable(emptied.branchName)
 }
 
 // DropTemporaryTables removes all of the session's temporary tables.
@@ -184,7 +183,6 @@ func (t *Transaction) removeTemporaryTable(removed *temporaryTable) {
 	removed.Rollback()
 	removed.committed.transaction.Rollback()
 	delete(t.temporaryTables, removed.branchName)
-	t.scopeReads.clearTemporaryTable(removed.branchName)
 }
 
 func planChanges(catalog *schema.Catalog, changes ...schema.Change) (_ *schema.Catalog, err error) {

@@ -122,7 +122,6 @@ type Statement struct {
 	// HasHandlers is true for a statement of a trigger if a handler of any enclosing routine can catch its error.
 	HasHandlers bool
 
-	scopeReads statementScopeReads
 	// viewExpansionCount counts the views inside the outermost view that is being expanded.
 	viewExpansionCount      int
 	readsViewWithoutDefiner bool
@@ -213,7 +212,7 @@ type Transaction struct {
 	attempt     statementAttempt
 	entryBuffer []byte
 
-	scopeReads sessionScopeReads
+	scopeReads scopeReads
 
 	pastTables map[string]*PastTable // see AddPastTable
 

@@ -15,7 +15,6 @@ import (
 	"github.com/dolthub/vitess/go/mysql"
 
 	"meshdb/internal/model/typing"
-	"meshdb/internal/sql/backend"
 )
 
 // firstColumnID is above the IDs that the library's builder and the planner's rules give to columns.
@@ -68,9 +67,6 @@ func (b *statementBuilder) buildNode(node sql.Node) sql.Node {
 		if hidden, input := findClauses(node); hidden != nil {
 			node = (&block{statementBuilder: b, clauses: hidden, node: input, columns: listInputColumns(b.ctx, input)}).buildPlan(typed)
 		}
-	}
-	if _, isSort := node.(*plan.Sort); isSort {
-		node = b.markSortedTables(node)
 	}
 	return b.mapNode(node, b.buildNode, b.buildExpression)
 }
@@ -164,17 +160,6 @@ func (b *block) addSort() {
 		keys.orders = slices.Repeat([]sql.SortOrder{sql.Ascending}, len(b.sortKeys))
 	}
 	b.node = plan.NewSort(keys.toConditions(b.sortKeys), b.node)
-}
-
-func (b *statementBuilder) markSortedTables(node sql.Node) sql.Node {
-	if resolved, isTable := node.(*plan.ResolvedTable); isTable {
-		if marked := backend.MarkSorted(b.ctx, resolved.Table); marked != nil {
-			replaced := *resolved
-			replaced.Table = marked
-			return &replaced
-		}
-	}
-	return b.mapNode(node, b.markSortedTables, keepExpression)
 }
 
 // replacePending applies replace to the expressions that the plan does not compute yet.

@@ -31,12 +31,6 @@ func (extendedProvider) Function(ctx *sql.Context, databaseName, name string) (s
 		return newCurrentUserFunction(name), true
 	case "last_insert_id":
 		return sql.FunctionN{Name: name, Fn: newLastInsertID}, true
-	case "found_rows":
-		return sql.NewFunction0(name, func(ctx *sql.Context) sql.Expression {
-			return &foundRows{function.NewFoundRows(ctx).(*function.FoundRows)}
-		}), true
-	case "row_count":
-		return sql.NewFunction0(name, func(*sql.Context) sql.Expression { return &affectedRowCount{new(function.RowCount)} }), true
 	case "rand":
 		return sql.FunctionN{Name: name, Fn: typing.NewRandom}, true
 	case "load_file":
@@ -80,53 +74,14 @@ func (f sessionFunction) Eval(ctx *sql.Context, _ sql.Row) (any, error) {
 }
 
 func newLastInsertID(ctx *sql.Context, arguments ...sql.Expression) (sql.Expression, error) {
-	if len(arguments) == 0 {
-		return &lastInsertID{new(function.LastInsertId)}, nil
-	} else if len(arguments) == 1 {
+	if len(arguments) == 1 {
 		arguments = []sql.Expression{&assignedInsertID{arguments[0]}}
 	}
 	return function.NewLastInsertId(ctx, arguments...)
 }
 
-// lastInsertID, foundRows and affectedRowCount tell the transaction of a scoped node that the statement uses an earlier one's result.
-type (
-	lastInsertID     struct{ *function.LastInsertId }
-	foundRows        struct{ *function.FoundRows }
-	affectedRowCount struct{ *function.RowCount }
-)
-
-func (a *affectedRowCount) WithChildren(*sql.Context, ...sql.Expression) (sql.Expression, error) {
-	return a, nil
-}
-
-func (a *affectedRowCount) Eval(ctx *sql.Context, row sql.Row) (any, error) {
-	getSession(ctx).transaction.RecordRowCountRead()
-	return a.RowCount.Eval(ctx, row)
-}
-
-func (l *lastInsertID) WithChildren(*sql.Context, ...sql.Expression) (sql.Expression, error) {
-	return l, nil
-}
-
-func (l *lastInsertID) Eval(ctx *sql.Context, row sql.Row) (any, error) {
-	getSession(ctx).transaction.RecordInsertIDRead(ctx.GetLastQueryInfo().LastInsertId.Load())
-	return l.LastInsertId.Eval(ctx, row)
-}
-
-func (f *foundRows) WithChildren(*sql.Context, ...sql.Expression) (sql.Expression, error) {
-	return f, nil
-}
-
-func (f *foundRows) Eval(ctx *sql.Context, row sql.Row) (any, error) {
-	getSession(ctx).transaction.RecordFoundRowsRead()
-	return f.FoundRows.Eval(ctx, row)
-}
-
 // assignedInsertID is the argument of LAST_INSERT_ID. It sets Session.hasAssignedInsertID unless it is NULL.
 type assignedInsertID struct{ sql.Expression }
-
-// AssignsInsertID implements backend.InsertIDAssignment.
-func (*assignedInsertID) AssignsInsertID() {}
 
 func (a *assignedInsertID) Children() []sql.Expression { return []sql.Expression{a.Expression} }
 
@@ -138,9 +93,6 @@ func (a *assignedInsertID) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 	id, err := a.Expression.Eval(ctx, row)
 	if id != nil {
 		getSession(ctx).hasAssignedInsertID = true
-		if number, _, err := types.Int64.Convert(ctx, id); err == nil && number != nil { // LastInsertId.Eval converts it again, and reports the error
-			getSession(ctx).transaction.RecordInsertIDWrite(number.(int64))
-		}
 	}
 	return id, err
 }

@@ -44,9 +44,6 @@ func (nodeInterceptor) Build(ctx *sql.Context, node sql.Node, row sql.Row) (sql.
 		rows, err := s.engine.executor.Analyzer.ExecBuilder.Build(ctx, node, row)
 		return wrap(rows), err
 	}
-	if err := backend.TraceScopeReads(ctx, node); err != nil {
-		return nil, err
-	}
 	if rows, err := backend.BuildWithDeferredValues(ctx, s.engine.executor.Analyzer.ExecBuilder, node, row); rows != nil || err != nil {
 		return rows, err
 	}

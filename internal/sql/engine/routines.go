@@ -36,7 +36,6 @@ func (s *Session) checkRoutine(ctx *sql.Context, text string) error {
 
 // runCall runs a procedure, whose statements come back through routineRunner.
 func (s *Session) runCall(ctx *sql.Context, statement parsedStatement, call *sqlparser.Call) (resultSet, error) {
-	s.transaction.IgnoreReplacedVariables(call, statement.tree)
 	statement, err := s.evaluateQueryArguments(ctx, statement, call)
 	if err != nil {
 		return resultSet{}, err
@@ -175,7 +174,6 @@ func (r routineRunner) runInTrigger(ctx *sql.Context, tree sqlparser.Statement) 
 		return result, backend.NewUnsupportedError(strings.ToUpper(keyword)+" inside a trigger or function", "run it as a statement of its own")
 	}
 	s.transaction.Statement = nested
-	defer s.transaction.PublishPartialCount()
 	defer s.transaction.ResumeStatement(enclosing)
 	statement := parsedStatement{tree: tree, isAuthorized: r.plans != nil}
 	// Each statement reports its own strict warning, so that a handler or IGNORE covers it.

@@ -149,7 +149,6 @@ func (s *Session) dispatchStatement(ctx *sql.Context, statement parsedStatement)
 	case *sqlparser.Call:
 		return s.runCall(ctx, statement, tree)
 	case *sqlparser.Set:
-		s.transaction.IgnoreReplacedVariables(tree, statement.tree)
 		return s.runSet(ctx, statement, tree)
 	case *sqlparser.Show:
 		return s.runShow(ctx, statement, tree)
@@ -304,7 +303,7 @@ func (s *Session) runAttempt(ctx *sql.Context, properties backend.Statement, exe
 		defer clear(s.triggers.plans)
 		return execute()
 	})
-	return result, cmp.Or(err, ctx.Err()) // see cancellableRows
+	return result, cmp.Or(err, s.transaction.CheckScopeReads(), ctx.Err()) // see cancellableRows
 }
 
 // runSet assigns all of its variables or none.

@@ -20,7 +20,7 @@ type userVariable struct {
 // SetUserVariable remembers the old value, so that a retried statement does not apply @n := @n + 1 twice.
 func (s *sessionState) SetUserVariable(ctx *sql.Context, name string, value any, variableType sql.Type) error {
 	if _, isSaved := s.replacedVariables[name]; !isSaved {
-		oldType, oldValue, err := s.BaseSession.GetUserVariable(ctx, name)
+		oldType, oldValue, err := s.GetUserVariable(ctx, name)
 		if err != nil {
 			return err
 		}
@@ -30,14 +30,7 @@ func (s *sessionState) SetUserVariable(ctx *sql.Context, name string, value any,
 		return err
 	}
 	s.owner.transaction.NoteOutput(value)
-	s.owner.transaction.RecordVariableWrite(name)
 	return s.BaseSession.SetUserVariable(ctx, name, value, variableType)
-}
-
-// GetUserVariable implements sql.Session.
-func (s *sessionState) GetUserVariable(ctx *sql.Context, name string) (sql.Type, any, error) {
-	s.owner.transaction.RecordVariableRead(name)
-	return s.BaseSession.GetUserVariable(ctx, name)
 }
 
 // measureUserVariable returns the arguments of sessionMemory.setBytes.

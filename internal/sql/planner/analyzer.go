@@ -15,6 +15,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/transform"
 
 	"meshdb/internal/model/hooks"
+	"meshdb/internal/sql/backend"
 	"meshdb/internal/sql/binder"
 )
 
@@ -22,7 +23,7 @@ import (
 func init() {
 	hooks.SetDefaultParser(binder.Parse)
 	first, last := hooks.GetGlobalBatches()
-	first.AppendRules(binder.BuildBlocks, resolveInsertedColumns, rebindWrite, simplifySimpleWrite, alignOperands, unguardLeakproofConditions,
+	first.AppendRules(binder.BuildBlocks, resolveInsertedColumns, rebindWrite, backend.MarkSearches, simplifySimpleWrite, alignOperands, unguardLeakproofConditions,
 		omitGeneratedAssignments, analyzeUpsertSubqueries)
 	last.RemoveRule("applyTriggers") // the session fires them
 	last.WrapRule("assignExecIndexes", isolateSubqueries)
@@ -50,7 +51,7 @@ func NewAnalyzer(provider sql.DatabaseProvider) *analyzer.Analyzer {
 }
 
 func editOnceBefore(batch hooks.Batch) {
-	batch.PrependRules(binder.BuildBlocks, allowRenameUnderCheck)
+	batch.PrependRules(binder.BuildBlocks, backend.MarkSearches, allowRenameUnderCheck)
 	batch.RemoveRule("applyDefaultSelectLimit") // the session applies sql_select_limit
 	batch.RemoveRule("validateGroupBy")
 	batch.RemoveRule("validateOffsetAndLimit") // it panics on NULL; see normalizeLimitValues

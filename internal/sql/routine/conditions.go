@@ -178,7 +178,7 @@ func (s scope) compileSignal(signal *sqlparser.Signal, isResignal bool) step {
 	var steps []step
 	for _, item := range signal.Info {
 		if assigned := items[item.ConditionItemName]; assigned != nil {
-			steps = append(steps, s.newAssignment(s.bindExpression(item.Value), assigned))
+			steps = append(steps, newAssignment(s.bindExpression(item.Value), assigned))
 		}
 	}
 	return joinSteps(append(steps, func(running *execution) error {

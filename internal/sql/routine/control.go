@@ -11,7 +11,6 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"meshdb/internal/model/typing"
-	"meshdb/internal/sql/backend"
 )
 
 var errCaseNotFound = mysql.NewSQLError(1339, "20000", "Case not found for CASE statement")
@@ -146,24 +145,19 @@ func (s scope) compileChoice(operand sqlparser.Expr, tests []sqlparser.Expr, bra
 		choice.Whens = append(choice.Whens, &sqlparser.When{Cond: test, Val: formatIndex(index)})
 	}
 	query := s.bindExpression(choice)
-	inputs := s.inputs[query]
 	return func(running *execution) error {
-		var result Result
-		var err error
-		return backend.TraceRoutineCondition(running.ctx, inputs, func() { result, err = running.evaluateQuery(query) }, func() error {
-			if err != nil {
-				return s.handlers.handleError(running, err)
-			}
-			index, _ := typing.GetInteger(result.Rows[0][0])
-			return branches[index](running)
-		})
+		result, err := running.evaluateQuery(query)
+		if err != nil {
+			return s.handlers.handleError(running, err)
+		}
+		index, _ := typing.GetInteger(result.Rows[0][0])
+		return branches[index](running)
 	}
 }
 
 // compileLoop takes nil for a condition that the loop lacks.
 func (s scope) compileLoop(labelName string, whileCondition sqlparser.Expr, statements sqlparser.Statements, untilCondition sqlparser.Expr) step {
 	own := s.addLabel(labelName)
-	s.isInLoop = true
 	own.errIterate = errors.New("ITERATE " + labelName)
 	body, leave := s.compileStatements(statements), newFailure(own.errLeave)
 	if whileCondition != nil {

@@ -9,7 +9,6 @@ import (
 	"github.com/dolthub/vitess/go/mysql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
-	"meshdb/internal/model/typing"
 	"meshdb/internal/sql/backend"
 )
 
@@ -37,7 +36,7 @@ func (s scope) compileResult(returned sqlparser.Expr) step {
 	case *sqlparser.ParenExpr:
 		return s.compileResult(returned.Expr)
 	case *sqlparser.Subquery:
-		assign := s.newAssignment(s.bindStatement(returned.Select), s.result)
+		assign := newAssignment(s.bindStatement(returned.Select), s.result)
 		return func(running *execution) error {
 			err := assign(running)
 			if errors.Is(err, errNoRowSelected) {
@@ -48,7 +47,7 @@ func (s scope) compileResult(returned sqlparser.Expr) step {
 			return err
 		}
 	default:
-		return s.newAssignment(s.bindExpression(returned), s.result)
+		return newAssignment(s.bindExpression(returned), s.result)
 	}
 }
 
@@ -74,7 +73,6 @@ func (p *Program) CallFunction(ctx *sql.Context, databaseName string, columns sq
 	}
 	_, err := p.runBody(ctx, databaseName, runner)
 	if errors.Is(err, errReturn) {
-		backend.RecordRoutineVariableRead(ctx, (*typing.Variable)(p.result))
 		return p.result.Value, nil
 	} else if err == nil {
 		err = mysql.NewSQLError(errorEndWithoutReturn, "2F005", "FUNCTION %s ended without RETURN", p.Definition.ProcedureSpec.ProcName.Name)
@@ -86,7 +84,7 @@ func (p *Program) CallFunction(ctx *sql.Context, databaseName string, columns sq
 func CompileRowCondition(condition sqlparser.Expr, rowName string) *Program {
 	trigger := &sqlparser.TriggerSpec{Time: sqlparser.AfterStr, Event: sqlparser.InsertStr}
 	program := &Program{Definition: &sqlparser.DDL{TriggerSpec: trigger}, result: &variable{ValueType: types.Int64}, rowName: rowName}
-	program.body = program.newAssignment(newScope(program).bindExpression(&sqlparser.IsExpr{Expr: condition, Operator: sqlparser.IsTrueStr}), program.result)
+	program.body = newAssignment(newScope(program).bindExpression(&sqlparser.IsExpr{Expr: condition, Operator: sqlparser.IsTrueStr}), program.result)
 	return program
 }
 

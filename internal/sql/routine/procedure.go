@@ -8,7 +8,6 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"meshdb/internal/model/typing"
-	"meshdb/internal/sql/backend"
 )
 
 // CallProcedure runs a procedure of the database databaseName, with one argument for each parameter. It returns the
@@ -27,7 +26,7 @@ func (p *Program) CallProcedure(ctx *sql.Context, databaseName string, arguments
 		if declared.Direction != sqlparser.ProcedureParamDirection_Out {
 			given, err := argument.Eval(ctx, nil)
 			if err == nil {
-				err = passValue(ctx, argument, given, parameter)
+				err = parameter.assignValue(ctx, given, argument.Type(ctx))
 			}
 			if err != nil {
 				return Result{}, err
@@ -36,21 +35,12 @@ func (p *Program) CallProcedure(ctx *sql.Context, databaseName string, arguments
 	}
 	result, err := p.runBody(ctx, databaseName, runner)
 	for index := 0; err == nil && index < len(outputs); index++ {
-		err = passValue(ctx, (*typing.Variable)(outputs[index]), outputs[index].Value, targets[index])
+		err = targets[index].assignValue(ctx, outputs[index].Value, (*typing.Variable)(outputs[index]).Type(ctx))
 	}
 	if len(result.Columns) == 0 {
 		result = Result{types.OkResultSchema, []sql.Row{{types.NewOkResult(0)}}}
 	}
 	return result, err
-}
-
-// passValue assigns passed, the value of source, to assigned.
-func passValue(ctx *sql.Context, source sql.Expression, passed any, assigned target) error {
-	var inputs []*typing.Variable
-	if input, isVariable := source.(*typing.Variable); isVariable {
-		inputs = append(inputs, input)
-	}
-	return backend.TraceRoutineInputs(ctx, inputs, func() error { return assigned.assignValue(ctx, passed, source.Type(ctx)) })
 }
 
 // getArgumentTarget returns nil unless argument is a variable.

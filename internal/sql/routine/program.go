@@ -18,7 +18,6 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"meshdb/internal/model/schema"
-	"meshdb/internal/model/typing"
 	"meshdb/internal/sql/asof"
 	"meshdb/internal/sql/backend"
 	"meshdb/internal/sql/syntax"
@@ -55,11 +54,6 @@ type Program struct {
 	body       step
 	parameters []*variable
 	fields     []*field
-	// declaredCursors has the cursors of all blocks.
-	declaredCursors []*cursor
-	// inputs has the variables that each of Statements reads, apart from the whole arguments of a CALL. bindStatement collects them in boundVariables.
-	inputs         map[sqlparser.Statement][]*typing.Variable
-	boundVariables []*typing.Variable
 	// rowName, unless it is empty, takes the place of NEW in a program without OLD.
 	rowName string
 	// result is nil unless the program has a value.

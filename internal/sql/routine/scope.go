@@ -5,8 +5,6 @@ import (
 
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 	errorkinds "gopkg.in/src-d/go-errors.v1"
-
-	"meshdb/internal/model/typing"
 )
 
 // namespace holds what one block declares. Names ignore case, and hide those of the enclosing blocks.
@@ -45,11 +43,9 @@ type scope struct {
 	conditions *namespace[sqlparser.DeclareCondition]
 	labels     *namespace[label]
 	handlers   *handlerList
-	isInLoop   bool
 }
 
 func newScope(program *Program) scope {
-	program.inputs = map[sqlparser.Statement][]*typing.Variable{}
 	return scope{Program: program}.openBlock()
 }
 

@@ -45,7 +45,7 @@ func (s scope) compileSimpleStatement(tree sqlparser.Statement) step {
 		}
 	case sqlparser.SelectStatement:
 		if targets := s.cutTargets(tree); targets != nil {
-			return s.traceAssignment(s.newAssignment(s.bindStatement(tree), targets...))
+			return newAssignment(s.bindStatement(tree), targets...)
 		} else if s.Definition.TriggerSpec != nil || s.result != nil {
 			s.recordError(errResultSetInTrigger)
 		}
@@ -56,8 +56,8 @@ func (s scope) compileSimpleStatement(tree sqlparser.Statement) step {
 // compileSQL returns the step that hands tree to the Runner.
 func (s scope) compileSQL(tree sqlparser.Statement) step {
 	tree = s.bindStatement(tree)
-	return s.traceInputs(tree, func(running *execution) error {
-		discardReads := backend.SaveRoutineReads(running.ctx)
+	return func(running *execution) error {
+		discardReads := backend.SaveScopeReads(running.ctx)
 		result, err := running.runner.RunStatement(running.ctx, tree, true)
 		if result.isResultSet() {
 			discardReads()
@@ -68,12 +68,11 @@ func (s scope) compileSQL(tree sqlparser.Statement) step {
 			return errSecondResultSet
 		}
 		return err
-	})
+	}
 }
 
 // bindStatement replaces the variables of tree, and prepares it for the plan builder.
 func (s scope) bindStatement(tree sqlparser.Statement) sqlparser.Statement {
-	s.boundVariables = nil
 	switch typed := tree.(type) {
 	case *sqlparser.AlterTable: // a name in a table's definition is that of a column
 	case *sqlparser.DDL:
@@ -82,7 +81,7 @@ func (s scope) bindStatement(tree sqlparser.Statement) sqlparser.Statement {
 		tree = typing.RewriteSyntax(tree, s.replaceVariables)
 	}
 	tree = binder.RewriteStatement(tree)
-	s.Statements, s.inputs[tree] = append(s.Statements, tree), s.boundVariables
+	s.Statements = append(s.Statements, tree)
 	return tree
 }
 
@@ -114,12 +113,9 @@ func (s scope) cutTargets(query sqlparser.SelectStatement) (targets []target) {
 func (e *execution) evaluateQuery(query sqlparser.Statement) (Result, error) {
 	counts := e.ctx.GetLastQueryInfo()
 	rowCount, foundCount := counts.RowCount.Load(), counts.FoundRows.Load()
-	restoreReads := backend.SaveRowCountReads(e.ctx)
 	result, err := e.runner.RunStatement(e.ctx, query, false)
 	if selection, isSelect := query.(*sqlparser.Select); !isSelect || len(selection.From) > 0 {
 		rowCount, foundCount = int64(len(result.Rows)), counts.FoundRows.Load()
-	} else {
-		restoreReads()
 	}
 	counts.RowCount.Store(rowCount)
 	counts.FoundRows.Store(foundCount)
@@ -127,18 +123,14 @@ func (e *execution) evaluateQuery(query sqlparser.Statement) (Result, error) {
 }
 
 // newAssignment returns the step that assigns the only row of query to targets.
-func (p *Program) newAssignment(query sqlparser.Statement, targets ...target) step {
-	return p.traceInputs(query, func(running *execution) error {
+func newAssignment(query sqlparser.Statement, targets ...target) step {
+	return func(running *execution) error {
 		var result Result
 		var err error
-		if backend.TraceAssignedQuery(running.ctx, func() bool {
+		backend.CheckAssignedQuery(running.ctx, func() bool {
 			result, err = running.evaluateQuery(query)
 			return err == nil && len(result.Rows) == 0
-		}) {
-			for _, unchanged := range targets {
-				unchanged.recordWrite(running.ctx)
-			}
-		}
+		})
 		switch {
 		case err != nil:
 			return err
@@ -151,7 +143,7 @@ func (p *Program) newAssignment(query sqlparser.Statement, targets ...target) st
 		default:
 			return assignRow(running.ctx, targets, query, result.Columns, result.Rows[0])
 		}
-	})
+	}
 }
 
 // selectsLiteral reports whether the column at index of query, which can be nil, is a literal.

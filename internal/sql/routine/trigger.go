@@ -8,7 +8,6 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
-	"meshdb/internal/model/typing"
 	"meshdb/internal/sql/backend"
 )
 
@@ -138,7 +137,7 @@ func (p *Program) FireTrigger(ctx *sql.Context, table backend.TriggerTable, oldR
 			row = newRow
 		}
 		used.ColumnType = table.GetColumnType(position)
-		used.setValue(ctx, row[position])
+		used.Value = row[position]
 		if used.ValueType = columns[position].Type; oldRow == nil && p.Definition.TriggerSpec.Time == sqlparser.BeforeStr {
 			_ = used.assignValue(ctx, used.Value, used.ValueType) // the INSERT converts it later, and reports a value that does not fit
 		}
@@ -146,7 +145,6 @@ func (p *Program) FireTrigger(ctx *sql.Context, table backend.TriggerTable, oldR
 	_, err := p.runBody(ctx, table.GetDatabaseName(), runner)
 	for _, used := range p.fields {
 		if used.isAssigned {
-			backend.RecordRoutineVariableRead(ctx, (*typing.Variable)(&used.variable))
 			newRow[columns.IndexOfColName(used.columnName)] = used.Value
 		}
 	}

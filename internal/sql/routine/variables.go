@@ -11,15 +11,12 @@ import (
 
 	"meshdb/internal/model/typing"
 	"meshdb/internal/model/value"
-	"meshdb/internal/sql/backend"
 	"meshdb/internal/sql/planner"
 )
 
 // target is what SET, INTO, FETCH or an OUT parameter assigns to.
 type target interface {
 	assignValue(ctx *sql.Context, assigned any, source sql.Type) error
-	// recordWrite gives the target the origin of the running statement's inputs.
-	recordWrite(ctx *sql.Context)
 }
 
 // variable is a parameter, a local variable or a field.
@@ -31,18 +28,9 @@ func (v *variable) assignValue(ctx *sql.Context, assigned any, source sql.Type) 
 		converted = strings.TrimRight(text, " ")
 	}
 	if err == nil {
-		v.setValue(ctx, converted)
+		v.Value = converted
 	}
 	return err
-}
-
-func (v *variable) setValue(ctx *sql.Context, converted any) {
-	v.Value = converted
-	v.recordWrite(ctx)
-}
-
-func (v *variable) recordWrite(ctx *sql.Context) {
-	backend.RecordRoutineVariableWrite(ctx, (*typing.Variable)(v))
 }
 
 // userVariable is the name of a variable of the session, without its @.
@@ -58,8 +46,6 @@ func (u userVariable) assignValue(ctx *sql.Context, assigned any, source sql.Typ
 	}
 	return ctx.SetUserVariable(ctx, string(u), stored.Value, stored.ValueType)
 }
-
-func (u userVariable) recordWrite(ctx *sql.Context) { backend.RecordUnassignedVariable(ctx, string(u)) }
 
 func (s scope) declareVariable(name string, declared sqlparser.ColumnType) *variable {
 	value.ResolveTimeType(&declared)
@@ -85,11 +71,11 @@ func (s scope) compileVariables(declared *sqlparser.DeclareVariables) step {
 	for _, name := range declared.Names {
 		created := s.declareVariable(name.String(), declared.VarType)
 		steps = append(steps, func(running *execution) error {
-			created.setValue(running.ctx, nil)
+			created.Value = nil
 			return nil
 		})
 		if initialValue != nil {
-			steps = append(steps, s.newAssignment(initialValue, created))
+			steps = append(steps, newAssignment(initialValue, created))
 		}
 	}
 	return joinSteps(steps)
@@ -120,20 +106,13 @@ func (s scope) findTarget(name string) target {
 func (s scope) compileSet(set *sqlparser.Set) step {
 	var steps []step
 	for _, assignment := range set.Exprs {
-		_, isLiteral := assignment.Expr.(*sqlparser.SQLVal)
-		if _, isBoolean := assignment.Expr.(sqlparser.BoolVal); isBoolean {
-			isLiteral = true
-		}
 		if assigned := s.findField(assignment.Name); assigned != nil {
 			s.recordAssignment(assigned, assignment.Expr)
 		}
 		if assigned := s.findVariable(assignment.Name); assigned != nil && assignment.Scope == sqlparser.SetScope_None {
-			steps = append(steps, s.newAssignment(s.bindExpression(assignment.Expr), assigned))
+			steps = append(steps, newAssignment(s.bindExpression(assignment.Expr), assigned))
 		} else {
 			steps = append(steps, s.compileSQL(&sqlparser.Set{Exprs: sqlparser.SetVarExprs{assignment}}))
-		}
-		if !isLiteral {
-			steps[len(steps)-1] = s.traceAssignment(steps[len(steps)-1])
 		}
 	}
 	return joinSteps(steps)
@@ -172,7 +151,6 @@ func (s scope) replaceVariables(node any) any {
 			read.isRead = true
 		}
 		if found := s.findVariable(node); found != nil {
-			s.boundVariables = append(s.boundVariables, (*typing.Variable)(found))
 			return typing.InjectSyntax(&reference{variable: found, program: s.Program})
 		}
 	case *sqlparser.SubstrExpr: // its operand can only be a name

@@ -1,11 +1,14 @@
 package scopesync_test
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"meshdb/internal/history/scopeadmin"
+	"meshdb/internal/model/scope"
 	"meshdb/internal/sync/scopesync/scopetest"
 )
 
@@ -73,4 +76,59 @@ func TestInsertOfReferencedOutsideKeyIsRefused(t *testing.T) {
 	laptop.Run("SET foreign_key_checks = 0;\nINSERT INTO referrals VALUES (4, 1, 4, NULL);\nINSERT INTO patients VALUES (3, 1, NULL, 'Cem'), (4, 1, NULL, 'Dan')")
 	laptop.Sync(server)
 	assert.Empty(t, listConflicts(server))
+}
+
+func TestSharedTableAcceptsOnlyInsertsUnlessWritable(t *testing.T) {
+	server, laptop := newClinic(t)
+	server.Run(`CREATE TABLE beds (id INT PRIMARY KEY, patient INT, FOREIGN KEY (patient) REFERENCES patients (id) ON DELETE SET NULL);
+INSERT INTO beds VALUES (1, 1);
+CALL mesh_set_scope_table('beds', 'shared')`)
+	laptop.Sync(server)
+	laptop.Run("INSERT INTO beds VALUES (2, NULL), (3, NULL);\nINSERT IGNORE INTO beds VALUES (1, NULL), (4, NULL)")
+	changes := []string{
+		"UPDATE IGNORE beds SET patient = 1 WHERE id = 2", "INSERT INTO beds VALUES (3, NULL) ON DUPLICATE KEY UPDATE patient = 1", "REPLACE INTO beds VALUES (4, 1)",
+		"DELETE FROM beds WHERE id = 2", "DELETE FROM patients",
+	}
+	for _, statement := range changes {
+		_, err := laptop.TryRun(statement)
+		assert.ErrorContains(t, err, "errno 1290", statement)
+	}
+	assert.Contains(t, strings.Join(server.Run("CALL mesh_set_scope_table('beds', 'shared_writable')"), "\n"), "beds|shared_writable")
+	laptop.Sync(server)
+	laptop.Run(strings.Join(changes, ";\n"))
+	laptop.Sync(server)
+	assert.Equal(t, []string{"1", "3", "4"}, server.Run("SELECT id FROM beds WHERE patient IS NULL ORDER BY id"))
+}
+
+func TestChildOfOutsideOwnerIsRefusedWithoutForeignKeyChecks(t *testing.T) {
+	for setup, setting := range map[string]string{"SELECT 1": "0", "ALTER TABLE visits DROP FOREIGN KEY visit_patient": "1"} {
+		server, laptop := newClinic(t)
+		server.Run(setup)
+		laptop.Sync(server)
+		laptop.Run("SET foreign_key_checks = " + setting + ";\n" + insertVisit)
+		for _, statement := range []string{"INSERT INTO visits VALUES (12, 2, 1, '')", "UPDATE visits SET patient = 2"} {
+			_, err := laptop.TryRun(statement)
+			assert.ErrorContains(t, err, "whose owner in table patients is outside the scope", statement)
+		}
+	}
+}
+
+func TestSharedTablesThatScopedMembersHaveChangedAreListed(t *testing.T) {
+	for statement, isListed := range map[string]bool{"INSERT INTO drugs VALUES (3, 'zinc')": false, "UPDATE drugs SET name = 'new'": true, "DELETE FROM drugs WHERE id = 2": true} {
+		server, laptop := newClinic(t)
+		server.Run("INSERT INTO drugs VALUES (2, 'iron')")
+		_, err := server.CommitScopeChange(t.Context(), scope.Change{Assignment: &scope.Assignment{Member: "laptop", Scope: "north"}}, "", "")
+		require.NoError(t, err)
+		laptop.Sync(server)
+		laptop.Run(statement)
+		laptop.Sync(server)
+		server.Run("UPDATE drugs SET name = 'replaced';\nCALL mesh_set_scope_table('drugs', 'shared')")
+		expected := []scopeadmin.UpdatedTable{}
+		if isListed {
+			expected = append(expected, scopeadmin.UpdatedTable{Database: "main", Table: "drugs", Members: []string{"laptop"}})
+		}
+		listed, err := scopeadmin.ListUpdatedSharedTables(t.Context(), server.Store, server)
+		require.NoError(t, err)
+		assert.Equal(t, expected, listed, statement)
+	}
 }

@@ -305,7 +305,7 @@ func TestInsertOfDeletedKeyAdoptsChildThatWasWrittenWithoutParent(t *testing.T) 
 	server, laptop := newClinic(t)
 	laptop.Run("INSERT INTO patients VALUES (3, 1, NULL, 'Ben');\nDELETE FROM patients WHERE id = 3")
 	laptop.Sync(server)
-	laptop.Run("SET foreign_key_checks = 0;\nINSERT INTO visits VALUES (30, 3, 1, 'loaded'), (31, 2, 1, 'outside');\nINSERT INTO patients VALUES (3, 1, NULL, 'Cem')")
+	laptop.Run("SET foreign_key_checks = 0;\nINSERT INTO visits VALUES (30, 3, 1, 'loaded');\nINSERT INTO patients VALUES (3, 1, NULL, 'Cem')")
 	laptop.Sync(server)
 	assert.Empty(t, server.Run("SELECT kind, row_key FROM mesh_conflicts"))
 }

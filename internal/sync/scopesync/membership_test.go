@@ -21,7 +21,7 @@ CREATE TABLE allergies (patient INT, name VARCHAR(40), PRIMARY KEY (patient, nam
 CREATE TABLE results (id BIGINT AUTO_INCREMENT PRIMARY KEY, visit INT, scan MEDIUMTEXT, FOREIGN KEY (visit) REFERENCES visits (id) ON DELETE CASCADE);
 CREATE TABLE audit (id BIGINT AUTO_INCREMENT PRIMARY KEY, note VARCHAR(40));
 CALL mesh_set_scope_root('patients', 'clinic');
-CALL mesh_set_scope_table('drugs', 'shared');
+CALL mesh_set_scope_table('drugs', 'shared_writable');
 CALL mesh_set_scope('north', '[1]');
 CALL mesh_set_scope('south', '[2]');
 INSERT INTO drugs VALUES (1, 'aspirin');

@@ -46,7 +46,7 @@ CREATE TABLE referrals (id INT PRIMARY KEY, visit INT, patient INT, chart INT, n
 	CONSTRAINT referral_patient FOREIGN KEY (patient) REFERENCES patients (id) ON DELETE SET NULL ON UPDATE CASCADE,
 	FOREIGN KEY (chart) REFERENCES patients (chart) ON DELETE SET NULL ON UPDATE CASCADE);
 CALL mesh_set_scope_root('patients', 'clinic');
-CALL mesh_set_scope_table('drugs', 'shared');
+CALL mesh_set_scope_table('drugs', 'shared_writable');
 CALL mesh_set_scope_table('referrals', 'referral_visit');
 CALL mesh_set_scope('north', '[0]');
 CALL mesh_set_scope('south', '[1]');

@@ -18,8 +18,8 @@ func TestChildOfAParentThatTheTailReplacedDoesNotFollowTheNewRow(t *testing.T) {
 					server, laptop := newClinic(t)
 					server.Run(fmt.Sprintf(`CREATE TABLE beds (id INT PRIMARY KEY, label INT UNIQUE, occupant TEXT);
 CREATE TABLE meals (id INT PRIMARY KEY, bed INT, FOREIGN KEY (bed) REFERENCES beds (%s) ON DELETE %s ON UPDATE %[2]s);
-CALL mesh_set_scope_table('beds', 'shared');
-CALL mesh_set_scope_table('meals', 'shared');
+CALL mesh_set_scope_table('beds', 'shared_writable');
+CALL mesh_set_scope_table('meals', 'shared_writable');
 INSERT INTO beds VALUES (1, 1, 'first')`, column, action))
 					laptop.Sync(server)
 					laptop.Run(replacement)

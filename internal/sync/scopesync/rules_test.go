@@ -168,9 +168,9 @@ func TestRulePassesOnlyToSuccessor(t *testing.T) {
 		unshared    = "full_only: a shared table had its name"
 	)
 	for migration, expected := range map[string][2]string{
-		renameDrugs + "CREATE TABLE drugs LIKE old_drugs;\nDROP TABLE old_drugs":                                                                 {"drugs", "shared"},
-		renameDrugs + "CREATE TABLE drugs LIKE old_drugs;\nDROP TABLE old_drugs;\nRENAME TABLE drugs TO remedies":                                {"remedies", "shared"},
-		renameDrugs + "DROP TABLE old_drugs;\nCREATE TABLE old_drugs (id INT PRIMARY KEY, code INT)":                                             {"old_drugs", "shared"},
+		renameDrugs + "CREATE TABLE drugs LIKE old_drugs;\nDROP TABLE old_drugs":                                                                 {"drugs", "shared_writable"},
+		renameDrugs + "CREATE TABLE drugs LIKE old_drugs;\nDROP TABLE old_drugs;\nRENAME TABLE drugs TO remedies":                                {"remedies", "shared_writable"},
+		renameDrugs + "DROP TABLE old_drugs;\nCREATE TABLE old_drugs (id INT PRIMARY KEY, code INT)":                                             {"old_drugs", "shared_writable"},
 		renameDrugs + "CREATE TABLE drugs (id INT PRIMARY KEY, taken_by TEXT);\nDROP TABLE old_drugs":                                            {"drugs", unshared},
 		renameDrugs + "DROP TABLE old_drugs;\nCREATE TABLE old_drugs" + ownedTable:                                                               {"old_drugs", "owned by owner"},
 		restrict + "RENAME TABLE allergies TO old_allergies;\nCREATE TABLE allergies" + ownedTable:                                               {"allergies", "full_only"},

@@ -80,7 +80,7 @@ func TestProceduresDescribeRules(t *testing.T) {
 	before := server.GetDigest()
 	rows := server.Run("CALL mesh_set_scope('both', '[1, \"2\"]', '--dry-run')")
 	for index, prefix := range []string{
-		"allergies|owned|allergies_ibfk_1|2|NULL", "audit|full_only|NULL|0|NULL", "drugs|shared|NULL|1|NULL", "patients|root|NULL|2|its primary key is not generated",
+		"allergies|owned|allergies_ibfk_1|2|NULL", "audit|full_only|NULL|0|NULL", "drugs|shared_writable|NULL|1|NULL", "patients|root|NULL|2|its primary key is not generated",
 		"referrals|full_only|NULL|0|the foreign keys to_", "results|owned|results_ibfk_1|0|NULL", "visits|owned|visit_patient|2|",
 	} {
 		assert.True(t, strings.HasPrefix(rows[index], "NULL|main|"+prefix), rows[index])

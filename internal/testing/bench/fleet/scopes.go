@@ -41,7 +41,7 @@ func listInviteFlags(nodeName string) []string {
 func listScopeStatements() []string {
 	statements := []string{"CALL mesh_set_scope_root('patients', 'clinic')"}
 	for _, table := range []string{"counters", "mirrors", "measurements", "probes", "forms", "beds", "meals", "badges", "supplies", "dispensings", "photos"} {
-		statements = append(statements, fmt.Sprintf("CALL mesh_set_scope_table('%s', 'shared')", table))
+		statements = append(statements, fmt.Sprintf("CALL mesh_set_scope_table('%s', 'shared_writable')", table))
 	}
 	for _, name := range scopeNames {
 		statements = append(statements, fmt.Sprintf("CALL mesh_set_scope('%s', '[%[1]s]')", name))

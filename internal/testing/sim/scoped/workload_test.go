@@ -26,7 +26,7 @@ CREATE TABLE allergies (id INT, parent INT, note VARCHAR(20), total INT DEFAULT 
 CALL mesh_set_policy('patients', 'total', 'sum');
 CALL mesh_set_policy('visits', 'total', 'sum');
 CALL mesh_set_scope_root('patients', 'clinic');
-CALL mesh_set_scope_table('steps', 'shared');
+CALL mesh_set_scope_table('steps', 'shared_writable');
 CALL mesh_set_scope('1', '[1]');
 CALL mesh_set_scope('2', '[2]')`
 

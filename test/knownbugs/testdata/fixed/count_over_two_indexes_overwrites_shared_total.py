@@ -12,7 +12,7 @@ from queries import count_conflicts, try_statement
 server = create_clinic_server(
     "CREATE TABLE totals (id INT PRIMARY KEY, total INT)",
     "INSERT INTO totals VALUES (1, 2)",
-    "CALL mesh_set_scope_table('totals', 'shared')",
+    "CALL mesh_set_scope_table('totals', 'shared_writable')",
     "CREATE INDEX by_dose ON visits (dose)",
     *([] if IS_CONTROL else ["CREATE INDEX by_note ON visits (note)"]),
 )

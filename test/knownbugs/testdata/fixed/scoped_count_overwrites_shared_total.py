@@ -10,7 +10,7 @@ from queries import try_statement
 
 server = create_patient_server(
     "CREATE TABLE drugs (id INT PRIMARY KEY, use_count INT)",
-    "CALL mesh_set_scope_table('drugs', 'shared')",
+    "CALL mesh_set_scope_table('drugs', 'shared_writable')",
     "INSERT INTO drugs VALUES (1, 0)",
     "CREATE TABLE prescriptions (id INT PRIMARY KEY, patient_id INT, drug_id INT, FOREIGN KEY (patient_id) REFERENCES patients (id))",
     "CREATE TRIGGER count_uses AFTER INSERT ON prescriptions FOR EACH ROW " "UPDATE drugs SET use_count = (SELECT COUNT(*) FROM prescriptions WHERE drug_id = NEW.drug_id) WHERE id = NEW.drug_id",

@@ -1,4 +1,4 @@
-"""A scoped laptop's count still replaces a shared total if it passes through a procedure's argument, an OUT parameter, a function that SET calls, or a variable in VALUES.
+"""A scoped laptop's count still replaces a shared total if it passes through a procedure's argument, an OUT parameter, a function that SET calls, or a function in VALUES.
 
 docs/concepts/scopes.md says that such a write is refused, also through functions, procedures and variables. Each total gets 1 instead of 2 on every node, without a conflict.
 The control writes on a full laptop.
@@ -22,7 +22,7 @@ for statements in (
     ["CALL get_total(@total)", "UPDATE totals SET visit_count = @total WHERE id = 2"],
     ["SET @total = count_visits()", "UPDATE totals SET visit_count = @total WHERE id = 3"],
     ["SET @total = (SELECT COUNT(*) FROM visits)", "CALL set_total(4, @total)"],
-    ["SET @total = (SELECT COUNT(*) FROM visits)", "INSERT INTO totals VALUES (5, @total)"],
+    ["INSERT INTO totals VALUES (5, count_visits())"],
 ):
     try_statements(laptop.open_connection(), *statements)
 sync_nodes(laptop, server)

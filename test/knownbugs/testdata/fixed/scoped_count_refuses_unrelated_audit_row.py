@@ -10,7 +10,7 @@ from queries import try_statement
 
 server = create_clinic_server(
     "CREATE TABLE drugs (id INT PRIMARY KEY, stock INT)",
-    "CALL mesh_set_scope_table('drugs', 'shared')",
+    "CALL mesh_set_scope_table('drugs', 'shared_writable')",
     "INSERT INTO drugs VALUES (1, 100)",
     "CREATE TABLE audit (id INT AUTO_INCREMENT PRIMARY KEY, action VARCHAR(40))",
     "CREATE PROCEDURE add_visit() BEGIN INSERT INTO visits VALUES (11, 1, 'note', 1); SELECT COUNT(*) FROM visits; INSERT INTO audit (action) VALUES ('visit'); END",

@@ -10,7 +10,7 @@ from queries import try_statement
 
 server = create_clinic_server(
     "CREATE TABLE drugs (id INT PRIMARY KEY, stock INT COMMENT 'mesh:merge=sum')",
-    "CALL mesh_set_scope_table('drugs', 'shared')",
+    "CALL mesh_set_scope_table('drugs', 'shared_writable')",
     "INSERT INTO drugs VALUES (1, 100)",
     "CREATE TABLE prescriptions (id INT AUTO_INCREMENT PRIMARY KEY, visit_id INT, drug_id INT, dose INT, "
     "FOREIGN KEY (visit_id) REFERENCES visits (id), FOREIGN KEY (drug_id) REFERENCES drugs (id))",
