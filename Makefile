@@ -4,8 +4,9 @@ VERSION ?= $(shell git describe --tags --always --dirty)
 # Debian orders packages by version, so theirs starts with the time of the commit.
 PACKAGE_VERSION ?= 0.$(shell git log -1 --format=%ct)+$(subst -,.,$(VERSION))
 PLATFORMS := linux-amd64 linux-arm64 darwin-amd64 darwin-arm64 windows-amd64 windows-arm64
+HALF_CORE_COUNT = $(shell echo $$(( $$(nproc || sysctl -n hw.ncpu) / 2 + 1 )))
 
-.PHONY: build install demo test test-packages test-simulator test-processes test-encrypted test-short known-bugs lint release
+.PHONY: build install demo test test-packages test-simulator test-histories test-processes test-encrypted test-short known-bugs node-modules lint release
 
 # Go uses cgo if it finds a C compiler, and Pebble's block cache is faster with C's allocator.
 build:
@@ -17,48 +18,68 @@ install:
 demo: build
 	bin/meshdb demo
 
-# By default the race detector calls mmap for each large allocation, which serializes parallel tests.
-test: export GORACE += clear_shadow_mmap_threshold=1073741824
+# By default the race detector calls mmap for each large allocation, which serializes parallel tests, and sleeps 1 s on exit.
+test: export GORACE += clear_shadow_mmap_threshold=1073741824 atexit_sleep_ms=0
 
-test:
-	$(MAKE) -j 3 -k test-packages test-simulator test-processes
+test: bin/shard
+	$(MAKE) -j 4 -k test-processes test-simulator test-histories test-packages
 
-# The timeout is for each process, on a machine with two cores. Under the race detector, many parallel tests in one
-# process slow each other down by over ten times, so each of the simulator's tests has its own.
-test-packages:
-	go test -timeout 30m -parallel 4 -skip OpenScopedHistories $(TESTFLAGS) $$(go list ./... | grep -v -e '^meshdb/test/' -e '/testing/sim$$')
+# $(call run-sharded,N) is go test with at most N tests in each process, and one process for each core.
+# bin/shards/times.log gets the time of each process. The tests' heaps are small, so they collect garbage less often.
+run-sharded = GOGC=300 go test -timeout 3h -exec '$(CURDIR)/bin/shard -slot-directory $(CURDIR)/bin/shards -tests-per-process $(1)'
 
-test-simulator:
-	go test -c -o bin/sim.test $(TESTFLAGS) ./internal/testing/sim
-	cd internal/testing/sim && names=$$(../../../bin/sim.test -test.list '^(Test|Fuzz)') && \
-		echo "$$names" | xargs -P 8 -I NAME ../../../bin/sim.test -test.timeout 30m -test.parallel 3 -test.run '^NAME$$'
+bin/shard: test/shard/main.go
+	go build -o $@ ./test/shard
 
+SIMULATORS := ./internal/testing/sim ./internal/testing/sim/scoped
+
+test-packages: bin/shard
+	$(call run-sharded,10) $(TESTFLAGS) $(filter-out ./test/% $(SIMULATORS),$(patsubst meshdb/%,./%,$(shell go list ./...)))
+
+# One goroutine drives each history of these tests, and the race detector makes them over ten times slower.
+SEQUENTIAL_HISTORIES := Intent|SavedStore|CopyMigrationOrders|(Policy|Sum|SumRevert|Constraint)(Histor|Regressions)|SurveyRegressions
+
+test-simulator: bin/shard
+	$(call run-sharded,1) -skip 'OpenScopedHistories|$(SEQUENTIAL_HISTORIES)' $(TESTFLAGS) $(SIMULATORS)
+
+test-histories: bin/shard
+	$(call run-sharded,1) -run '$(SEQUENTIAL_HISTORIES)' $(filter-out -race,$(TESTFLAGS)) ./internal/testing/sim
+
+# Each of these tests starts several nodes.
 test-processes:
-	go test -timeout 30m $(TESTFLAGS) ./test/...
+	go test -timeout 60m -parallel $(HALF_CORE_COUNT) $(TESTFLAGS) ./test/...
 
 # The tests of damage, power loss and full disks again, with every node encrypted.
 test-encrypted: export MESHDB_TEST_ENCRYPTED := 1
-test-encrypted:
-	go test -timeout 30m -parallel 4 $(TESTFLAGS) ./internal/storage/... ./internal/recovery/... ./internal/history/branch ./internal/sync/statesync ./internal/sync/scopelink
-	go test -timeout 30m -parallel 4 $(TESTFLAGS) -run 'PowerLoss|IOErrors' ./internal/testing/sim
-	go test -timeout 30m $(TESTFLAGS) -run 'Damage|Repair|Kill|Crash|Backup|Restor|FullDisk|FileSize|Lost|Secrets|Directory' -skip Console ./test/e2e
+test-encrypted: bin/shard
+	$(call run-sharded,10) $(TESTFLAGS) ./internal/storage/... ./internal/recovery/... ./internal/history/branch ./internal/sync/statesync ./internal/sync/scopelink
+	$(call run-sharded,1) $(TESTFLAGS) -run 'PowerLoss|IOErrors' ./internal/testing/sim
+	go test -timeout 30m -parallel $(HALF_CORE_COUNT) $(TESTFLAGS) -run 'Damage|Repair|Kill|Crash|Backup|Restor|FullDisk|FileSize|Lost|Secrets|Directory' -skip Console ./test/e2e
 
 # For use while editing. It omits the tests that start processes, and by their names those that try many seeds or every crash point.
 test-short:
 	go test -skip 'Histories|Random|PowerLoss|AtAny|DeliveryOrder|IOErrors|FlippedBit|FromItsSeed|Regressions|IntentCases|NeverChangeTheResult|WhatMergeDelivers|LossOfAnyServer' $(TESTFLAGS) ./cmd/... ./internal/...
 
-# The scripts measure memory and time, so they run without the race detector and apart from the other tests.
+# The scripts measure memory and time, so they run without the race detector.
 known-bugs:
-	go test -timeout 60m -count 1 ./test/knownbugs -scripts
+	go test -timeout 3h -count 1 -parallel $(HALF_CORE_COUNT) ./test/knownbugs -scripts
 	go test -run OpenScopedHistories ./internal/testing/sim/scoped
 
-lint:
+NODE_MODULES := internal/app/console/node_modules test/mysql/testdata/node/node_modules
+
+# The linters of JavaScript, and the Node client that test/mysql runs.
+node-modules: $(NODE_MODULES)
+
+%/node_modules: %/package-lock.json
+	cd $* && npm ci --ignore-scripts --no-audit --no-fund
+
+lint: node-modules
 	test -z "$$(gofmt -l . | tee /dev/stderr)"
 	go vet ./...
 	GOOS=darwin go vet ./cmd/...
 	golangci-lint run
-	cd internal/app/console && npm ci --ignore-scripts --no-audit --no-fund && npm run lint
-	cd test/mysql/testdata/node && npm ci --ignore-scripts --no-audit --no-fund && npm run lint
+	cd internal/app/console && npm run lint
+	cd test/mysql/testdata/node && npm run lint
 	cd test/mysql/testdata/python && flake8
 	cd test/knownbugs/testdata && flake8
 	flake8 --max-line-length 140 experiments

@@ -27,14 +27,22 @@ var runsScripts = flag.Bool("scripts", false, "run the scripts, some of which ne
 
 var binaryPath string
 
-func TestMain(m *testing.M) { harness.RunWithBinary(m, &binaryPath) }
+func TestMain(m *testing.M) {
+	for index := range portBlockCount {
+		freePorts <- firstPort + index*portsPerScript
+	}
+	harness.RunWithBinary(m, &binaryPath)
+}
 
 const (
 	openPattern, fixedPattern = "testdata/open/*/*.py", "testdata/fixed/*.py"
 	scriptTimeout             = 10 * time.Minute
 	// Each running script has its own block of ports, below the ephemeral ones and above those of the package ports.
-	firstPort, portsPerScript, parallelScriptCount = 24000, 1000, 8
+	firstPort, portsPerScript, portBlockCount = 24000, 250, 32
 )
+
+// freePorts has the first port of each block that no script uses.
+var freePorts = make(chan int, portBlockCount)
 
 func listScripts(t *testing.T, pattern string) []string {
 	paths, err := filepath.Glob(pattern)
@@ -63,17 +71,14 @@ func runScripts(t *testing.T, pattern string, expectedStatus int) {
 	if !*runsScripts {
 		t.Skip("pass -scripts")
 	}
-	freePorts := make(chan int, parallelScriptCount)
-	for index := range parallelScriptCount {
-		freePorts <- firstPort + index*portsPerScript
-	}
+	t.Parallel()
 	for _, path := range listScripts(t, pattern) {
 		t.Run(strings.TrimSuffix(filepath.Base(path), ".py"), func(t *testing.T) {
 			t.Parallel()
 			environment := prepareEnvironment(t, path)
 			port := <-freePorts
 			defer func() { freePorts <- port }()
-			switch status, output := runScript(t, path, append(environment, fmt.Sprint("CASE_FIRST_PORT=", port))); status {
+			switch status, output := runScript(t, path, append(environment, fmt.Sprint("CASE_FIRST_PORT=", port), fmt.Sprint("CASE_PORT_COUNT=", portsPerScript))); status {
 			case expectedStatus:
 			case 0:
 				t.Errorf("%s passed; if its bug is fixed, move it to testdata/fixed:\n%s", path, output)

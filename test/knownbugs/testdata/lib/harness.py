@@ -26,6 +26,7 @@ BINARY = os.path.abspath(sys.argv[1])
 ROOT_DIRECTORY = tempfile.mkdtemp(prefix="meshdb-case-")
 IS_CONTROL = os.environ.get("CASE_CONTROL") == "1"
 FIRST_PORT = int(os.environ.get("CASE_FIRST_PORT", 24000))
+PORT_COUNT = int(os.environ.get("CASE_PORT_COUNT", 1000))
 NODES = []
 signal.signal(signal.SIGTERM, lambda *_: sys.exit(143))
 
@@ -52,7 +53,7 @@ def print_line(*values: object) -> None:
 
 def find_free_port() -> int:
     while True:
-        port = FIRST_PORT + random.SystemRandom().randrange(1000)
+        port = FIRST_PORT + random.SystemRandom().randrange(PORT_COUNT)
         with socket.socket() as probe:
             try:
                 probe.bind(("127.0.0.1", port))
