@@ -33,7 +33,7 @@ func ReserveBlock() (Block, error) {
 		if block.reservation, err = net.ListenPacket("udp", block.GetAddress(0)); err != nil {
 			continue
 		}
-		if block.isUnused() {
+		if block.IsUnused() {
 			return block, nil
 		}
 		if err := block.Release(); err != nil {
@@ -48,7 +48,8 @@ func (b Block) GetAddress(index int) string {
 	return net.JoinHostPort("127.0.0.1", strconv.Itoa(b.first+index))
 }
 
-func (b Block) isUnused() bool {
+// IsUnused reports whether each TCP port of the block can be bound. The reservation does not exclude other programs.
+func (b Block) IsUnused() bool {
 	for index := range portsPerNode {
 		listener, err := net.Listen("tcp", b.GetAddress(index))
 		if err != nil {

@@ -44,7 +44,7 @@ func createFirstServer(ctx context.Context, nodes *cluster.Cluster, layout Layou
 	if err != nil {
 		return nil, err
 	}
-	if err := server.Start(ctx, cluster.ServeOptions{}); err != nil {
+	if err := server.StartOnFreePorts(ctx, cluster.ServeOptions{}); err != nil {
 		return nil, err
 	}
 	if layout.Scale != 0 {

@@ -78,7 +78,7 @@ func (p *Plan) createFirstServer(ctx context.Context, nodes *cluster.Cluster) er
 	if err != nil {
 		return err
 	}
-	if err := server.Start(ctx, cluster.ServeOptions{}); err != nil {
+	if err := server.StartOnFreePorts(ctx, cluster.ServeOptions{}); err != nil {
 		return err
 	}
 	if err := source.ImportBase(ctx, server); err != nil {

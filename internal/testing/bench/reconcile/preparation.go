@@ -39,13 +39,14 @@ func (f *Fixture) prepareNodes(ctx context.Context, programs Programs, source *w
 		copyCount = min(copyCount, 1)
 	}
 	writer := backlogWriter{source: source, authorCount: f.Specification.AuthorCount}
+	serverOptions := cluster.ServeOptions{Flags: f.listCacheFlags()}
 	for _, step := range []func() error{
 		func() error { return server.Init(ctx) },
-		func() error { return server.Start(ctx, cluster.ServeOptions{Flags: f.listCacheFlags()}) },
+		func() error { return server.StartOnFreePorts(ctx, serverOptions) },
 		func() error { return joinNodes(ctx, server, fullMembers[copyCount:]) },
 		func() error { return source.ImportBase(ctx, server) },
 		func() error { return writer.createAuthors(ctx, server) },
-		func() error { return ageNode(ctx, server, programs.Aging, f.Specification.Age) },
+		func() error { return ageNode(ctx, server, serverOptions, programs.Aging, f.Specification.Age) },
 		func() error { return joinNodes(ctx, server, fullMembers[:copyCount]) },
 		func() error { return shareStore(ctx, members[0], fullMembers[copyCount:]) },
 		func() error {
@@ -55,7 +56,9 @@ func (f *Fixture) prepareNodes(ctx context.Context, programs Programs, source *w
 			return joinScopedLaptops(ctx, server, laptops, source)
 		},
 		func() error {
-			return cluster.ForEach(ctx, members, func(ctx context.Context, node *cluster.Node) error { return node.Start(ctx, cluster.ServeOptions{}) })
+			return cluster.ForEach(ctx, members, func(ctx context.Context, node *cluster.Node) error {
+				return node.StartOnFreePorts(ctx, cluster.ServeOptions{})
+			})
 		},
 		func() error { return writer.writeBacklogs(ctx, server, laptops) },
 	} {
@@ -93,7 +96,7 @@ func shareStore(ctx context.Context, source *cluster.Node, recipients []*cluster
 		return nil
 	}
 	// Each recipient would otherwise repeat the compactions that follow a first copy, into files of its own.
-	if err := source.Start(ctx, cluster.ServeOptions{}); err != nil {
+	if err := source.StartOnFreePorts(ctx, cluster.ServeOptions{}); err != nil {
 		return err
 	}
 	if err := stopAfterCompactions(ctx, source); err != nil {
@@ -106,7 +109,7 @@ func shareStore(ctx context.Context, source *cluster.Node, recipients []*cluster
 }
 
 // ageNode restarts a running node with the members and epochs of age.
-func ageNode(ctx context.Context, node *cluster.Node, program string, age aging.Options) error {
+func ageNode(ctx context.Context, node *cluster.Node, options cluster.ServeOptions, program string, age aging.Options) error {
 	if age == (aging.Options{}) {
 		return nil
 	}
@@ -121,7 +124,7 @@ func ageNode(ctx context.Context, node *cluster.Node, program string, age aging.
 	} else if output, err := exec.CommandContext(ctx, program, node.Directory, strconv.Itoa(age.MemberCount), strconv.Itoa(age.EpochCount)).CombinedOutput(); err != nil {
 		return fmt.Errorf("%s: %w: %s", program, err, output)
 	}
-	if err := node.Restart(ctx); err != nil {
+	if err := node.StartOnFreePorts(ctx, options); err != nil {
 		return fmt.Errorf("start the aged node (a meshdb of another disk format needs its own aging program): %w", err)
 	}
 	return nil

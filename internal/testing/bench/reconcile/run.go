@@ -168,7 +168,11 @@ func (f *Fixture) startNodes(ctx context.Context, options Options, nodes *cluste
 		if err := validateCores(ctx, serveOptions.CPUs); err != nil {
 			return err
 		}
-		if err := node.Start(ctx, serveOptions); err != nil {
+		start := node.StartOnFreePorts
+		if node.Name == serverName && f.Specification.HasLinkedServer {
+			start = node.Start // the linked server has its address
+		}
+		if err := start(ctx, serveOptions); err != nil {
 			return err
 		}
 		return f.waitUntilIdle(ctx, node)
