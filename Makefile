@@ -4,9 +4,9 @@ VERSION ?= $(shell git describe --tags --always --dirty)
 # Debian orders packages by version, so theirs starts with the time of the commit.
 PACKAGE_VERSION ?= 0.$(shell git log -1 --format=%ct)+$(subst -,.,$(VERSION))
 PLATFORMS := linux-amd64 linux-arm64 darwin-amd64 darwin-arm64 windows-amd64 windows-arm64
-HALF_CORE_COUNT = $(shell echo $$(( $$(nproc || sysctl -n hw.ncpu) / 2 + 1 )))
 
-.PHONY: build install demo test test-packages test-simulator test-histories test-processes test-encrypted test-short known-bugs node-modules lint release
+.PHONY: build install demo test test-short known-bugs known-bug-scripts known-bug-histories node-modules lint lint-go lint-scripts release
+.PHONY: $(addprefix test-,packages simulator histories scoped-simulator processes encrypted encrypted-packages encrypted-simulator encrypted-processes)
 
 # Go uses cgo if it finds a C compiler, and Pebble's block cache is faster with C's allocator.
 build:
@@ -22,47 +22,63 @@ demo: build
 test: export GORACE += clear_shadow_mmap_threshold=1073741824 atexit_sleep_ms=0
 
 test: bin/shard
-	$(MAKE) -j 4 -k test-processes test-simulator test-histories test-packages
+	$(MAKE) -j 5 -k test-processes test-scoped-simulator test-simulator test-histories test-packages
 
-# $(call run-sharded,N) is go test with at most N tests in each process, and one process for each core.
-# bin/shards/times.log gets the time of each process. The tests' heaps are small, so they collect garbage less often.
-run-sharded = GOGC=300 go test -timeout 3h -exec '$(CURDIR)/bin/shard -slot-directory $(CURDIR)/bin/shards -tests-per-process $(1)'
+# The timeout of a package is for a machine with two cores.
+GO_TEST := go test -timeout 3h
+# Each test that starts nodes uses several cores.
+HALF_CORE_COUNT = $(shell echo $$(( $$(nproc 2>/dev/null || sysctl -n hw.ncpu) / 2 + 1 )))
+
+# $(call run-sharded,N) is go test with at most N tests in each process, and one process for each core. It appends the
+# time of each process to bin/shards/times.log. GOGC trades memory for time, in the compiler too.
+run-sharded = GOGC=200 $(GO_TEST) -exec '"$(CURDIR)/bin/shard" -slot-directory "$(CURDIR)/bin/shards" -tests-per-process $(1)'
 
 bin/shard: test/shard/main.go
 	go build -o $@ ./test/shard
 
-SIMULATORS := ./internal/testing/sim ./internal/testing/sim/scoped
-
-test-packages: bin/shard
-	$(call run-sharded,10) $(TESTFLAGS) $(filter-out ./test/% $(SIMULATORS),$(patsubst meshdb/%,./%,$(shell go list ./...)))
-
-# One goroutine drives each history of these tests, and the race detector makes them over ten times slower.
+SIMULATOR := ./internal/testing/sim
+# One goroutine drives each history of these tests, so they run without the race detector, which makes them ten times slower.
 SEQUENTIAL_HISTORIES := Intent|SavedStore|CopyMigrationOrders|(Policy|Sum|SumRevert|Constraint)(Histor|Regressions)|SurveyRegressions
 
+test-packages: bin/shard
+	$(call run-sharded,10) $(TESTFLAGS) $$(go list ./... | grep -v -e '^meshdb/test/' -e '/testing/sim$$' -e '/testing/sim/scoped$$')
+
 test-simulator: bin/shard
-	$(call run-sharded,1) -skip 'OpenScopedHistories|$(SEQUENTIAL_HISTORIES)' $(TESTFLAGS) $(SIMULATORS)
+	$(call run-sharded,1) -skip '$(SEQUENTIAL_HISTORIES)' $(TESTFLAGS) $(SIMULATOR)
 
 test-histories: bin/shard
-	$(call run-sharded,1) -run '$(SEQUENTIAL_HISTORIES)' $(filter-out -race,$(TESTFLAGS)) ./internal/testing/sim
+	$(call run-sharded,1) -run '$(SEQUENTIAL_HISTORIES)' $(filter-out -race,$(TESTFLAGS)) $(SIMULATOR)
 
-# Each of these tests starts several nodes.
+test-scoped-simulator: bin/shard
+	$(call run-sharded,1) -skip OpenScopedHistories $(TESTFLAGS) $(SIMULATOR)/scoped
+
 test-processes:
-	go test -timeout 60m -parallel $(HALF_CORE_COUNT) $(TESTFLAGS) ./test/...
+	$(GO_TEST) -parallel $(HALF_CORE_COUNT) $(TESTFLAGS) ./test/...
 
 # The tests of damage, power loss and full disks again, with every node encrypted.
 test-encrypted: export MESHDB_TEST_ENCRYPTED := 1
-test-encrypted: bin/shard
+test-encrypted: test-encrypted-processes test-encrypted-simulator test-encrypted-packages
+
+test-encrypted-packages: bin/shard
 	$(call run-sharded,10) $(TESTFLAGS) ./internal/storage/... ./internal/recovery/... ./internal/history/branch ./internal/sync/statesync ./internal/sync/scopelink
-	$(call run-sharded,1) $(TESTFLAGS) -run 'PowerLoss|IOErrors' ./internal/testing/sim
-	go test -timeout 30m -parallel $(HALF_CORE_COUNT) $(TESTFLAGS) -run 'Damage|Repair|Kill|Crash|Backup|Restor|FullDisk|FileSize|Lost|Secrets|Directory' -skip Console ./test/e2e
+
+test-encrypted-simulator: bin/shard
+	$(call run-sharded,1) $(TESTFLAGS) -run 'PowerLoss|IOErrors' $(SIMULATOR)
+
+test-encrypted-processes:
+	$(GO_TEST) -parallel $(HALF_CORE_COUNT) $(TESTFLAGS) -run 'Damage|Repair|Kill|Crash|Backup|Restor|FullDisk|FileSize|Lost|Secrets|Directory' -skip Console ./test/e2e
 
 # For use while editing. It omits the tests that start processes, and by their names those that try many seeds or every crash point.
 test-short:
 	go test -skip 'Histories|Random|PowerLoss|AtAny|DeliveryOrder|IOErrors|FlippedBit|FromItsSeed|Regressions|IntentCases|NeverChangeTheResult|WhatMergeDelivers|LossOfAnyServer' $(TESTFLAGS) ./cmd/... ./internal/...
 
+known-bugs: known-bug-scripts known-bug-histories
+
 # The scripts measure memory and time, so they run without the race detector.
-known-bugs:
-	go test -timeout 3h -count 1 -parallel $(HALF_CORE_COUNT) ./test/knownbugs -scripts
+known-bug-scripts:
+	$(GO_TEST) -count 1 -parallel $(HALF_CORE_COUNT) ./test/knownbugs -scripts
+
+known-bug-histories:
 	go test -run OpenScopedHistories ./internal/testing/sim/scoped
 
 NODE_MODULES := internal/app/console/node_modules test/mysql/testdata/node/node_modules
@@ -73,11 +89,15 @@ node-modules: $(NODE_MODULES)
 %/node_modules: %/package-lock.json
 	cd $* && npm ci --ignore-scripts --no-audit --no-fund
 
-lint: node-modules
+lint: lint-go lint-scripts
+
+lint-go:
 	test -z "$$(gofmt -l . | tee /dev/stderr)"
 	go vet ./...
 	GOOS=darwin go vet ./cmd/...
 	golangci-lint run
+
+lint-scripts: node-modules
 	cd internal/app/console && npm run lint
 	cd test/mysql/testdata/node && npm run lint
 	cd test/mysql/testdata/python && flake8

@@ -52,8 +52,7 @@ func runShards(settings options, command []string) error {
 	if err := os.MkdirAll(settings.slotDirectory, 0o755); err != nil {
 		return err
 	}
-	testPattern, subtestPattern, _ := strings.Cut(getFlagValue(command, "-test.run"), "/")
-	names, err := listTests(command[0], testPattern, getFlagValue(command, "-test.skip"))
+	names, err := listTests(command[0], getFlagValue(command, "-test.run"), getFlagValue(command, "-test.skip"))
 	if err != nil {
 		return err
 	} else if len(names) == 0 {
@@ -68,7 +67,7 @@ func runShards(settings options, command []string) error {
 		}
 		group.Go(func() error {
 			defer slot.Close()
-			output, err := runShard(settings, command, shard, subtestPattern)
+			output, err := runShard(settings, command, shard)
 			outputMutex.Lock()
 			defer outputMutex.Unlock()
 			fmt.Print(output)
@@ -90,6 +89,9 @@ func getFlagValue(arguments []string, name string) string {
 
 // listTests returns the top-level tests of binaryPath that match testPattern, without those that skipPattern omits whole.
 func listTests(binaryPath, testPattern, skipPattern string) ([]string, error) {
+	if strings.Contains(testPattern, "/") {
+		return nil, fmt.Errorf("-run %q selects subtests, which cannot be sharded; run go test without -exec", testPattern)
+	}
 	output, err := exec.Command(binaryPath, "-test.list=(?:"+testPattern+")").CombinedOutput()
 	if err != nil {
 		return nil, fmt.Errorf("list the tests of %s: %w\n%s", binaryPath, err, output)
@@ -128,8 +130,8 @@ func acquireSlot(settings options) (*flock.Flock, error) {
 }
 
 // runShard runs the tests names in one process, and appends its wall and CPU time to times.log.
-func runShard(settings options, command, names []string, subtestPattern string) (string, error) {
-	pattern := strings.TrimSuffix("^("+strings.Join(names, "|")+")$/"+subtestPattern, "/")
+func runShard(settings options, command, names []string) (string, error) {
+	pattern := "^(" + strings.Join(names, "|") + ")$"
 	process := exec.Command(command[0], slices.Concat(command[1:], []string{"-test.run=" + pattern, fmt.Sprint("-test.timeout=", processTimeout)})...)
 	process.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", min(maxThreadCount, settings.slotCount)))
 	start := time.Now()
