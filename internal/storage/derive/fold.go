@@ -65,6 +65,7 @@ type RowUpdater struct {
 	// size after the last call.
 	onRowGrowth   func() error
 	reportedBytes int
+	observer      TaskObserver // can be nil
 
 	row                          merge.Record
 	operation                    commit.Operation
@@ -103,8 +104,15 @@ func runFoldTask(ctx context.Context, base State, task FoldTask, rows *stepTable
 	if rows != nil {
 		updater.onRowGrowth = func() error { return rows.takeRuns(updater) }
 	}
+	if base.Observer != nil && !table.IsLocal {
+		updater.observer = base.Observer.StartTask(table)
+	}
 	if err := task.Run(updater); err != nil {
 		return output, fmt.Errorf("table %s: %w", table.Name, err)
+	}
+	if updater.observer != nil {
+		updater.observer.FinishTask()
+		updater.observer = nil
 	}
 	if rows != nil {
 		if err := rows.takeRuns(updater); err != nil {
@@ -181,8 +189,8 @@ func (f *RowUpdater) EditRow(key []byte, edit func(*merge.Record) error) error {
 	if f.reportClaims(key); f.base.IsScoped {
 		f.reportTombstoneChange(key, stored, encoded)
 	}
-	if f.base.Observer != nil && !f.Table.IsLocal {
-		f.base.Observer.ObserveRecord(f.Table, &f.row)
+	if f.observer != nil {
+		f.observer.ObserveRecord(key, stored, encoded)
 	}
 	if f.reportsLazyValues() {
 		return f.base.ReportLazyValue.VisitRecord(f.Table.ID, key, &f.row)

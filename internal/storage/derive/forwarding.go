@@ -152,8 +152,8 @@ func (f *RowUpdater) updateForwarding(before, after *rowFinder, changes *kv.Run,
 }
 
 func (f *RowUpdater) writeForwarding(key, stored []byte, forwarding merge.Forwarding) {
-	if f.base.Observer != nil {
-		f.base.Observer.ObserveForwarding(f.Table, key)
+	if f.observer != nil {
+		f.observer.ObserveRecord(key, nil, nil)
 	}
 	_, record := merge.SplitForwarding(stored)
 	encoded := forwarding.Wrap(record)

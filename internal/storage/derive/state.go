@@ -12,7 +12,6 @@ import (
 
 	"meshdb/internal/model/causal"
 	"meshdb/internal/model/commit"
-	"meshdb/internal/model/merge"
 	"meshdb/internal/model/schema"
 	"meshdb/internal/storage/kv"
 )
@@ -38,12 +37,20 @@ type State struct {
 
 // Observer receives the parts of a change while it is computed. Its methods are called concurrently, and must not keep their arguments.
 type Observer interface {
-	// ObserveRecord receives a record after its edit. Large values that no index or constraint uses can be missing.
-	ObserveRecord(table *schema.Table, record *merge.Record)
-	// ObserveForwarding receives a key whose merge.Forwarding has changed.
-	ObserveForwarding(table *schema.Table, key []byte)
+	// StartTask returns the observer of one FoldTask of a replicated table.
+	StartTask(table *schema.Table) TaskObserver
 	// ObserveConflict receives a result of DecodeConflict that was opened or closed.
 	ObserveConflict(conflict Conflict)
+}
+
+// TaskObserver receives the writes of one FoldTask, in ascending key order. It must not keep its arguments.
+type TaskObserver interface {
+	// ObserveOperation receives the commit of each operation that is applied to the record of the next ObserveRecord.
+	ObserveOperation(dot causal.Dot)
+	// ObserveRecord receives the stored values of key before and after an edit. Both are nil if only its merge.Forwarding has changed.
+	ObserveRecord(key, before, after []byte)
+	// FinishTask is called unless the task fails.
+	FinishTask()
 }
 
 // withLayer returns the state after the writes of added.

@@ -31,8 +31,9 @@ const (
 	KindLargeValue    = 'v' // per table: row key, column, ordinal, dot -> a merge.Record of that one version
 	KindLocalDeletion = 'l' // per node-local table: row key -> clock of its last deletion
 	KindRow           = 'r' // per table: row key -> merge.Record
-	KindScopeEntry    = 'm' // per scope: table ID, birth key -> what the scope holds of the record
+	KindScopeEntry    = 'm' // per scope: table ID, birth key -> what the scope holds of the record; under ID 0: the state of all indexes
 	KindScopeChange   = 'n' // per scope: sequence, part -> the records that changed; under ID 0: name -> the state of its index
+	KindScopeOwner    = 'o' // per parent table: owner, table ID, birth key -> length of the owner; see package scoping
 	KindSuperseded    = 's' // per table: row key -> merge.Record of the versions whose history records are in a commitlog.Gap
 )
 

@@ -5,265 +5,222 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"sync"
 
-	"meshdb/internal/base/wire"
-	"meshdb/internal/model/causal"
 	"meshdb/internal/model/commit"
 	"meshdb/internal/model/merge"
 	"meshdb/internal/model/scope"
 	"meshdb/internal/storage/derive"
+	"meshdb/internal/storage/extsort"
 	"meshdb/internal/storage/kv"
-	"meshdb/internal/storage/store"
 )
 
 // This file finds the records that a pass must decide. A present key serves for the birth key of its row; see Selection.linkedKeys.
 
-func (p *pass) addDirtyKeys(keys []dirtyKey, previousPins map[merge.RowID]merge.Tags) {
-	for _, dirty := range keys {
-		if dirty.isConflictPrefix {
-			p.addConflictingRows(dirty.Table, dirty.Key)
-		} else {
-			p.addKey(dirty.Table, dirty.Key)
+// candidate is a record that a pass must decide.
+type candidate struct {
+	key []byte
+	// stored, unless nil, is a copy of the stored record.
+	stored []byte
+	// isWritten is true if a new commit of the scope's own nodes wrote there.
+	isWritten bool
+	// isRouted is true if the filter has the key. isCreated is true if it has had it since the record's first write.
+	isRouted, isCreated bool
+}
+
+func (w *tableWork) addKey(key []byte) { w.found = append(w.found, candidate{key: bytes.Clone(key)}) }
+
+// takeCandidates returns the marks and found keys that are not decided yet, by ascending key.
+func (w *tableWork) takeCandidates() []candidate {
+	parts := append([][]candidate{w.found}, w.marked...)
+	count := 0
+	for _, part := range parts {
+		count += len(part)
+	}
+	sorted := make([]extsort.Keyed[runPosition], 0, count)
+	for partIndex, part := range parts {
+		for index := range part {
+			sorted = append(sorted, extsort.Keyed[runPosition]{Prefix: extsort.GetSortPrefix(part[index].key), Item: runPosition{uint32(partIndex), uint32(index)}})
 		}
 	}
-	// A pinned row can return from its deletion, and is in no filter until then.
-	for _, pins := range []map[merge.RowID]merge.Tags{previousPins, p.pins} {
-		for pin := range pins {
-			p.addKey(p.Rules.Root.Table.ID, pin.Key)
+	extsort.SortByKey(sorted, func(position runPosition) []byte { return parts[position.run][position.index].key })
+	taken := make([]candidate, 0, count)
+	for _, position := range sorted {
+		next := parts[position.Item.run][position.Item.index]
+		if len(taken) > 0 && bytes.Equal(taken[len(taken)-1].key, next.key) {
+			last := &taken[len(taken)-1]
+			*last = candidate{next.key, next.stored, last.isWritten || next.isWritten, last.isRouted || next.isRouted, last.isCreated || next.isCreated}
+		} else if !w.isDecided(next.key) {
+			taken = append(taken, next)
+		}
+	}
+	w.found, w.marked, w.decided = nil, nil, append(w.decided, taken)
+	return taken
+}
+
+func (w *tableWork) isDecided(key []byte) bool {
+	return slices.ContainsFunc(w.decided, func(round []candidate) bool {
+		_, isFound := slices.BinarySearchFunc(round, key, func(decided candidate, key []byte) int { return bytes.Compare(decided.key, key) })
+		return isFound
+	})
+}
+
+// addCandidates adds all that do not depend on a decision of the pass.
+func (p *pass) addCandidates() error {
+	state := &p.index.state
+	for id, work := range p.tables {
+		work.isWhole = p.input.areLost || p.input.revisions.Tables[id].Revision > state.revision
+		for _, run := range p.input.byTable[id] {
+			// After a change of its rule, a table's later writes can have gone to another index.
+			if work.marked = append(work.marked, run.candidates); work.isWhole || run.rewriteCount != p.input.rewriteCount {
+				for index := range run.candidates {
+					run.candidates[index].stored = nil
+				}
+			}
+		}
+		if work.isWhole || p.input.lacksSideEffects {
+			if err := p.addEntries(work); err != nil {
+				return err
+			}
+		}
+	}
+	if p.Name == sharedName {
+		return nil
+	}
+	p.addPins()
+	return p.addValues()
+}
+
+// addEntries adds the records of work that have an entry. Unless the table is whole, only those that depend on other rows than their ancestors.
+func (p *pass) addEntries(work *tableWork) error {
+	return p.index.scanEntries(kv.EncodeNumbers(uint64(work.rule.Table.ID)), func(id derive.RowID, held entry) {
+		if work.isWhole || held.isAltered || held.hasMovedRow {
+			work.addKey([]byte(id.Key))
+		}
+	})
+}
+
+// addPins adds the rows whose pins have changed.
+func (p *pass) addPins() {
+	previous := p.index.pins
+	if p.Rules.Root == nil {
+		return
+	}
+	root := p.tables[p.Rules.Root.Table.ID]
+	if previous == nil && p.index.state.pinSignature != hashPins(p.pins) && !root.isWhole { // the last pass of an earlier process had other pins
+		root.isWhole = true
+		root.err = p.addEntries(root)
+	}
+	for _, pins := range []map[merge.RowID]merge.Tags{previous, p.pins} {
+		for id := range pins {
+			if root.isWhole || previous[id] == nil || p.pins[id] == nil || !slices.Equal(previous[id], p.pins[id]) {
+				root.addKey([]byte(id.Key))
+				p.elements = append(p.elements, newFilterElement(root.rule.Table.ID, []byte(id.Key), p.index.subscription.slot))
+			}
 		}
 	}
 }
 
-func (p *pass) addWithChildren(keys []derive.RowID) {
-	for _, key := range keys {
-		p.addKey(key.Table, key.Key)
-		p.addChildren(p.Rules.ByTable[key.Table], key.Key, false)
-	}
-}
-
-// addWholeScope adds the records that the scope held, and all that it can hold except those of addAllMarkers.
-func (p *pass) addWholeScope() {
-	p.isWhole = true
-	p.recordError(p.index.scanEntries(func(id derive.RowID, _ entry) { p.addKey(id.Table, id.Key) }))
-	p.addDirtyKeys(nil, nil)
+// addValues adds the records of the values that the scope has gained or lost. A whole table gets those of all its values, and those that it wrote.
+func (p *pass) addValues() (err error) {
+	x, previous := p.index.indexer, p.index.state.values
+	var all, changed [][]byte
 	for component := range p.values {
-		p.tables[p.Rules.Root.Table.ID].references[component] = true
-	}
-	for _, rule := range p.Rules.Ordered {
-		if rule.Kind == scope.KindShared {
-			p.recordError(p.addScannedKeys(rule, func(_, _ []byte) bool { return true }))
+		if all = append(all, []byte(component)); !previous[component] {
+			changed = append(changed, []byte(component))
+			p.elements = append(p.elements, newFilterElement(rootValueTable, []byte(component), p.index.subscription.slot))
 		}
 	}
-	p.addAllConflictingRows()
+	for component := range previous {
+		if !p.values[component] {
+			changed = append(changed, []byte(component))
+		}
+	}
+	all, changed = sortKeys(all), sortKeys(changed)
+	err = x.scanOwnedRecords(rootValueTable, changed, func(_ []byte, table commit.TableID, key []byte) {
+		if work := p.tables[table]; work != nil {
+			// The index of the shared tables knows no values, which decide whether a download has the owner of a deletion there.
+			work.found = append(work.found, candidate{key: bytes.Clone(key), isWritten: work.rule.Kind == scope.KindShared})
+		}
+	})
+	if slices.ContainsFunc(slices.Collect(maps.Values(p.tables)), func(work *tableWork) bool { return work.isWhole && p.isIndexed(work.rule) }) {
+		err = cmp.Or(err, x.scanOwnedRecords(rootValueTable, all, p.addKeyIfWhole), x.scanOwnedRecords(authorTable, [][]byte{encodeAuthorOwner(p.Name)}, p.addKeyIfWhole))
+	}
+	if p.Rules.Root != nil {
+		root := p.tables[p.Rules.Root.Table.ID]
+		if root.references = changed; root.isWhole {
+			root.references = all
+		}
+	}
+	return err
 }
 
-// addAllConflictingRows adds the rows that can have a verdict, or be members without an index entry.
-func (p *pass) addAllConflictingRows() {
-	for _, rule := range p.Rules.Ordered {
-		if rule.HasMembers() && p.View.GetTableCounts(rule.Table.ID).Conflicts > 0 {
-			p.recordError(p.scanHidingConflicts(rule, func(open store.Conflict) { p.addKey(rule.Table.ID, string(open.RowKey)) }))
-			p.addConflictingRows(rule.Table.ID, string([]byte{byte(merge.ConflictForeignKey)}))
-			p.addConflictingRows(rule.Table.ID, string([]byte{byte(merge.ConflictUnique)}))
-		}
+func (p *pass) addKeyIfWhole(_ []byte, table commit.TableID, key []byte) {
+	if work := p.tables[table]; work != nil && work.isWhole && p.isIndexed(work.rule) {
+		work.addKey(key)
 	}
 }
 
-// addLoggedKeys replaces marks that are lost or incomplete. It returns false if the log lacks their commits, or has too many. It leaves the commits
-// of the scope's nodes to addWrittenKeys, which has no limit.
-func (p *pass) addLoggedKeys() bool {
-	commits := p.View.SelectCommits()
-	if commits.CountMissing(p.index.indexed) == 0 {
-		return true
+// addReferringRows adds the regular records with one of the references of work, or all records of a whole shared table.
+func (p *pass) addReferringRows(work *tableWork) error {
+	x, state, table := p.index.indexer, p.View.GetState().State, work.rule.Table
+	if work.rule.Kind == scope.KindShared && work.isWhole && (p.Name == sharedName || p.index.state.isOfFormat5) {
+		return x.scanSpace(state, kv.GetRowSpace(table.ID), nil, func(key, _ []byte) error {
+			work.addKey(key)
+			return nil
+		})
+	} else if len(work.references) == 0 {
+		return nil
 	}
-	excluded := p.index.indexed.Clone()
-	excluded.Unite(commits.SelectNodes(p.isAuthorNode))
-	changed := p.View.SelectChangedRows(p.ctx, excluded)
-	if changed == nil {
-		return false
+	index := work.rule.FindIndex()
+	if index == nil { // the owner index has them
+		return nil
 	}
-	for rows, runs := range changed {
-		for key := range runs.Iterate() {
-			p.addKey(commit.TableID(rows.ID), string(key))
+	return x.scanPrefixes(state, kv.GetIndexSpace(table, index), work.references, func(_, key, _ []byte) { work.addKey(derive.GetRowKey(table, index, key)) })
+}
+
+// addChildren follows the decisions of work. It sets the references of its child tables, and adds their irregular records.
+func (p *pass) addChildren(work *tableWork) (err error) {
+	if p.Name == sharedName || len(work.rule.Children) == 0 {
+		return nil
+	}
+	changed := sortKeys(work.changedParents)
+	// The router has found the children of a created parent, unless they can be older and in no conflict.
+	withCreated := sync.OnceValue(func() [][]byte { return sortKeys(slices.Concat(changed, work.createdParents)) })
+	listAll := sync.OnceValue(func() [][]byte {
+		all := slices.Concat(changed, work.createdParents)
+		err = p.index.scanEntries(kv.EncodeNumbers(uint64(work.rule.Table.ID)), func(_ derive.RowID, held entry) {
+			for _, parent := range held.parents {
+				all = append(all, []byte(parent.key))
+			}
+		})
+		return sortKeys(all)
+	})
+	owners := changed
+	for _, rule := range work.rule.Children {
+		child := p.tables[rule.Table.ID]
+		if child.references = changed; child.isWhole {
+			child.references = listAll()
+		} else if !rule.IsEnforced() {
+			child.references = withCreated()
+		}
+		if len(child.references) > len(owners) { // each list includes the shorter ones
+			owners = child.references
 		}
 	}
-	p.recordError(p.index.scanEntries(func(id derive.RowID, held entry) {
-		if held.isAltered || held.hasMovedRow { // it depends on other rows than its ancestors
-			p.addKey(id.Table, id.Key)
+	return cmp.Or(err, p.index.indexer.scanOwnedRecords(work.rule.Table.ID, owners, func(owner []byte, table commit.TableID, key []byte) {
+		if child := p.tables[table]; child != nil && child.rule.Parent == work.rule {
+			if _, isFound := slices.BinarySearchFunc(child.references, owner, bytes.Compare); isFound {
+				child.addKey(key)
+			}
 		}
 	}))
-	p.addAllConflictingRows()
-	return true
 }
 
-func (p *pass) addScannedKeys(rule *scope.Rule, isCandidate func(key, stored []byte) bool) error {
-	return p.scanKeys(rule, func(key []byte) { p.addKey(rule.Table.ID, string(key)) }, isCandidate)
-}
-
-func (p *pass) scanKeys(rule *scope.Rule, visit func(key []byte), isCandidate func(key, stored []byte) bool) error {
-	return p.View.GetState().ScanPrefix(kv.GetRowSpace(rule.Table.ID), nil, func(key, stored []byte) error {
-		if isCandidate(key, stored) {
-			visit(key)
-		}
-		return p.ctx.Err()
-	})
-}
-
-func (p *pass) scanConflicts(rule *scope.Rule, prefix []byte, visit func(store.Conflict)) error {
-	return p.View.GetState().ScanPrefix(kv.GetConflictSpace(rule.Table.ID), prefix, func(key, stored []byte) error {
-		visit(derive.DecodeConflict(rule.Table, key, stored))
-		return p.ctx.Err()
-	})
-}
-
-func (p *pass) addConflictingRows(table commit.TableID, prefix string) {
-	if rule, id := p.Rules.ByTable[table], (derive.RowID{Table: table, Key: prefix}); rule != nil && !p.scannedPrefixes[id] {
-		p.scannedPrefixes[id] = true
-		p.recordError(p.scanConflicts(rule, []byte(prefix), func(open store.Conflict) { p.addKey(table, string(open.RowKey)) }))
-	}
-}
-
-// scanHidingConflicts visits the conflicts for which canHideReference is true.
-func (p *pass) scanHidingConflicts(rule *scope.Rule, visit func(store.Conflict)) (err error) {
-	duplicate := merge.Conflict{Kind: merge.ConflictUnique, Subject: uint64(rule.Table.Primary.ID)}
-	prefixes := [][]byte{{byte(merge.ConflictDelete)}, {byte(merge.ConflictSchema)}, derive.EncodeConflictKey(duplicate, nil, nil)}
-	for _, position := range rule.Positions {
-		prefixes = append(prefixes, derive.EncodeConflictKey(merge.Conflict{Kind: merge.ConflictUpdate, Subject: uint64(rule.Table.Columns[position].ID)}, nil, nil))
-	}
-	if rule.HasMergePolicy() {
-		prefixes = append(prefixes, []byte{byte(merge.ConflictUpdate)})
-	}
-	for index := 0; index < len(prefixes) && p.View.GetTableCounts(rule.Table.ID).Conflicts > 0; index++ {
-		err = cmp.Or(err, p.scanConflicts(rule, prefixes[index], visit))
-	}
-	return err
-}
-
-// addReferringRows adds the rows that the tableWork.references of the tables of level describe.
-func (p *pass) addReferringRows(level []*scope.Rule) {
-	level = slices.DeleteFunc(slices.Clone(level), func(rule *scope.Rule) bool { return len(p.tables[rule.Table.ID].references) == 0 })
-	p.addFoundKeys(level, func(rule *scope.Rule, visit func(key []byte)) error {
-		return p.scanReferringRows(rule, p.tables[rule.Table.ID].references, visit)
-	})
-}
-
-// addFoundKeys runs scanTable for each of rules in parallel, and adds the keys that it visits.
-func (p *pass) addFoundKeys(rules []*scope.Rule, scanTable func(rule *scope.Rule, visit func(key []byte)) error) {
-	found := make([][]string, len(rules))
-	p.runTasks(len(rules), func(index int) error {
-		return scanTable(rules[index], func(key []byte) { found[index] = append(found[index], string(key)) })
-	})
-	for index, keys := range found {
-		for _, key := range keys {
-			p.addKey(rules[index].Table.ID, key)
-		}
-	}
-}
-
-// addChildrenOfFormerParents adds the orphans and hidden rows under the table of parent. No index leads from an ancestor to their deleted parents.
-func (p *pass) addChildrenOfFormerParents(parent *scope.Rule) {
-	for _, rule := range parent.Children {
-		if rule.IsEnforced() && p.View.GetTableCounts(rule.Table.ID).Conflicts > 0 {
-			p.recordError(p.scanHidingConflicts(rule, func(open store.Conflict) { p.addKey(rule.Table.ID, string(open.RowKey)) }))
-			p.addConflictingRows(rule.Table.ID, string(derive.EncodeConflictKey(derive.GetForeignKeyConflict(rule.OwnerKey), nil, nil)))
-		}
-	}
-}
-
-func (p *pass) scanReferringRows(rule *scope.Rule, references map[string]bool, visit func(key []byte)) (err error) {
-	selector, index := p.NewSelector(), rule.FindIndex()
-	isListed := func(reference []byte) bool { _, isListed := references[string(reference)]; return isListed }
-	hasListedReference := func(record *merge.Record) bool {
-		return slices.ContainsFunc(slices.Collect(record.IterateRows()), func(row *merge.Row) bool {
-			return slices.ContainsFunc(rule.AppendReferences(nil, row), func(reference scope.Reference) bool { return isListed(reference.Key) })
-		})
-	}
-	if index == nil {
-		err = p.scanKeys(rule, visit, func(key, stored []byte) bool {
-			return isListed(rule.ExtractReference(key)) || hasListedReference(selector.decodeRecord(rule.Table, key, stored, false))
-		})
-		return cmp.Or(err, selector.err)
-	}
-	entries := selector.state.NewCursor(kv.GetIndexSpace(rule.Table, index))
-	defer kv.CloseCursor(entries, &err)
-	includesHidden, valid := false, false
-	for position, reference := range p.tables[rule.Table.ID].getSortedReferences() {
-		if includesHidden = includesHidden || references[reference]; position == 0 || valid && string(entries.GetKey()) < reference {
-			valid = entries.Seek([]byte(reference))
-		}
-		for ; valid && bytes.HasPrefix(entries.GetKey(), []byte(reference)); valid = entries.Next() {
-			visit(derive.GetRowKey(rule.Table, index, entries.GetKey()))
-		}
-	}
-	if includesHidden && hasScatteredMarkers(rule) {
-		err = p.scanKeys(rule, visit, func(key, stored []byte) bool { return mayHaveMarker(stored) && isListed(rule.ExtractReference(key)) })
-	}
-	if includesHidden && !p.isWhole && err == nil {
-		err = p.scanHidingConflicts(rule, func(open store.Conflict) {
-			if hasListedReference(selector.loadRecord(rule.Table, string(open.RowKey))) {
-				visit(open.RowKey)
-			}
-		})
-	}
-	return cmp.Or(err, selector.err)
-}
-
-func mayHaveMarker(stored []byte) bool {
-	return !merge.IsShownEncoding(stored) || merge.HasMarksEncoding(stored)
-}
-
-// addWrittenKeys adds the records that the scope's nodes have written since the previous pass. It returns false if the log lacks those commits.
-func (p *pass) addWrittenKeys() bool {
-	written, epochs := p.View.SelectCommits().SelectNodes(p.isAuthorNode), epochScopes{}
-	isOfScope := func(held *commit.Commit) bool { return p.authors.hasWritten(epochs, held.Dot) }
-	return written.IsEmpty() || len(p.index.state.runs) > 0 && p.addKeysOfCommits(written.ListMissing(p.index.indexed), isOfScope) == nil
-}
-
-// addKeysOfCommits adds the keys of the commits in ranges, as written if isOfScope selects the commit. Each table's go to its maps at once,
-// which avoids most cache misses.
-func (p *pass) addKeysOfCommits(ranges []causal.Range, isOfScope func(*commit.Commit) bool) error {
-	keys, isWritten := map[commit.TableID][]string{}, false
-	err := ScanWrittenKeys(p.View, ranges, func(held *commit.Commit) bool { isWritten = isOfScope(held); return true }, func(table commit.TableID, key []byte) {
-		if isWritten {
-			keys[table] = append(keys[table], string(key))
-		} else {
-			p.addKey(table, string(key))
-		}
-	})
-	tables := slices.Collect(maps.Keys(keys))
-	p.runTasks(len(tables), func(index int) error {
-		work := p.tables[tables[index]]
-		for _, key := range keys[tables[index]] {
-			work.addKey(key, true)
-		}
+// scanConflictingKeys visits the key of the row of each conflict of the table of rule under prefix.
+func (x *Indexer) scanConflictingKeys(m *Membership, rule *scope.Rule, prefix []byte, visit func(key []byte)) error {
+	return x.scanSpace(m.View.GetState().State, kv.GetConflictSpace(rule.Table.ID), prefix, func(key, stored []byte) error {
+		visit(derive.DecodeConflict(rule.Table, key, stored).RowKey)
 		return nil
-	})
-	return err
-}
-
-// addAllMarkers scans the tables for the scope's deletion markers, which nothing else leads to.
-func (p *pass) addAllMarkers() {
-	p.addFoundKeys(slices.DeleteFunc(slices.Clone(p.Rules.Ordered), func(rule *scope.Rule) bool { return rule.Positions == nil }), func(rule *scope.Rule, visit func(key []byte)) error {
-		selector := p.NewSelector()
-		err := p.scanKeys(rule, visit, func(key, stored []byte) bool {
-			return mayHaveMarker(stored) && slices.ContainsFunc(selector.decodeRecord(rule.Table, key, stored, false).GetPresence(), selector.isMarkerOfScope)
-		})
-		return cmp.Or(err, selector.err)
-	})
-}
-
-// ScanWrittenKeys calls visitKey for each operation of the commits in ranges that isSelected selects.
-func ScanWrittenKeys(view *store.View, ranges []causal.Range, isSelected func(*commit.Commit) bool, visitKey func(commit.TableID, []byte)) error {
-	return view.ReadSegments(ranges, func(segment *commit.Segment) error {
-		commits, err := segment.Decode()
-		for index := range commits {
-			if !isSelected(&commits[index]) {
-				continue
-			}
-			for reader := wire.NewReader(commits[index].Body); len(reader.Remaining()) > 0; {
-				table, key, _ := commit.ReadEnvelope(&reader)
-				visitKey(table, key)
-			}
-		}
-		return err
 	})
 }

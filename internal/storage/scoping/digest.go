@@ -6,6 +6,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
+	"math"
 	"slices"
 
 	"meshdb/internal/base/concurrent"
@@ -92,9 +93,9 @@ func (m *Membership) DigestTables(ctx context.Context) ([sha256.Size]byte, error
 
 // prepareScans sets conflictingKeys and parentKeys, which save the lookups of the conflicts and ancestors of every outside row.
 func (m *Membership) prepareScans(ctx context.Context) (err error) {
-	m.conflictingKeys, m.parentKeys = map[commit.TableID]map[string]bool{}, map[commit.TableID]map[string]bool{}
+	m.conflictingKeys, m.parentKeys = map[commit.TableID]keySet{}, map[commit.TableID]keySet{}
 	for _, rule := range m.Rules.Ordered {
-		if m.conflictingKeys[rule.Table.ID], err = m.findConflictingKeys(ctx, rule); err != nil {
+		if m.conflictingKeys[rule.Table.ID], err = m.findConflictingKeys(ctx, rule, math.MaxInt); err != nil {
 			return err
 		}
 	}

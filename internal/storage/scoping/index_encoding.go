@@ -3,62 +3,67 @@ package scoping
 import (
 	"cmp"
 	"encoding/binary"
+	"maps"
+	"math"
 	"slices"
 	"time"
 
 	"meshdb/internal/base/wire"
 	"meshdb/internal/model/causal"
 	"meshdb/internal/model/commit"
-	"meshdb/internal/model/scope"
 	"meshdb/internal/storage/derive"
 	"meshdb/internal/storage/kv"
 )
 
+// indexStateSpace has the indexState of each index, by the scope's name.
+var indexStateSpace = kv.Space{Kind: kv.KindScopeChange}
+
 // indexState is a value of indexStateSpace.
 type indexState struct {
-	name string
-	// The index has the changes after firstSequence, through lastSequence. changeCount is their number.
-	firstSequence, lastSequence uint64
-	changeCount, entryCount     uint64
-	// The entries are those of the commits of vector. ruleSignature and definitionSignature are their hashRules and hashDefinition.
-	ruleSignature, definitionSignature uint64
-	vector                             causal.Vector
-	lastUsedAge                        time.Duration
-	// runs has the last cursor of each recent process that used the index.
-	runs []scope.Cursor
+	name       string
+	list       listState
+	entryCount uint64
+	// The entries are those of the commits of vector, under the tableRevisions.Revision revision, values, and the pins whose hashPins is pinSignature.
+	vector                 causal.Vector
+	revision, pinSignature uint64
+	values                 map[string]bool
+	// sharedSequence is the last sequence of the shared tables' list that this list refers to.
+	sharedSequence uint64
+	lastUsedAge    time.Duration
+	isOfFormat5    bool
 }
 
 func (s *indexState) encode() []byte {
-	encoded := wire.AppendBytes(nil, s.name)
-	for _, number := range []uint64{s.firstSequence, s.lastSequence, s.changeCount, s.entryCount, s.ruleSignature, s.definitionSignature, uint64(s.lastUsedAge)} {
+	encoded := wire.AppendBytes([]byte{0}, s.name) // a state of format 5 starts with the name's length
+	for _, number := range []uint64{s.entryCount, s.revision, s.pinSignature, s.sharedSequence, uint64(s.lastUsedAge), uint64(len(s.values))} {
 		encoded = binary.AppendUvarint(encoded, number)
 	}
-	encoded = causal.AppendDots(encoded, s.vector)
-	for _, run := range s.runs {
-		encoded = run.Append(encoded)
+	for _, component := range slices.Sorted(maps.Keys(s.values)) {
+		encoded = wire.AppendBytes(encoded, component)
 	}
-	return encoded
+	return s.list.appendTo(causal.AppendDots(encoded, s.vector))
 }
 
 func decodeIndexState(encoded []byte) (s indexState, _ error) {
+	if len(encoded) > 0 && encoded[0] != 0 {
+		return decodeStateOfFormat5(encoded)
+	}
 	reader := wire.NewReader(encoded)
-	s.name = reader.ReadString()
-	for _, number := range []*uint64{&s.firstSequence, &s.lastSequence, &s.changeCount, &s.entryCount, &s.ruleSignature, &s.definitionSignature} {
+	reader.ReadUint8()
+	s.name, s.values = reader.ReadString(), map[string]bool{}
+	for _, number := range []*uint64{&s.entryCount, &s.revision, &s.pinSignature, &s.sharedSequence} {
 		*number = reader.ReadUvarint()
 	}
-	for s.lastUsedAge, s.vector = time.Duration(reader.ReadUvarint()), causal.ReadDots(&reader); len(reader.Remaining()) > 0; {
-		s.runs = append(s.runs, scope.ReadCursor(&reader))
+	s.lastUsedAge = time.Duration(reader.ReadUvarint())
+	for range reader.ReadCount() {
+		s.values[reader.ReadString()] = true
 	}
+	s.vector, s.list = causal.ReadDots(&reader), readListState(&reader)
 	return s, kv.MarkCorrupt(reader.Finish())
 }
 
-// canContinue reports whether the index has every change after cursor.
-func (s *indexState) canContinue(cursor scope.Cursor) bool {
-	return cursor.Sequence >= s.firstSequence &&
-		slices.ContainsFunc(s.runs, func(run scope.Cursor) bool { return run.Run == cursor.Run && run.Sequence >= cursor.Sequence })
-}
-
-// entry is what an index remembers of the Selection of a held record. The zero entry is that of any other.
+// entry is what an index remembers of the Selection of a record that the scope holds, or whose former rows lead their children to the scope. The zero
+// entry is that of any other.
 type entry struct {
 	// isAltered is true if the record has verdicts, or lacks versions.
 	isHeld, isAltered bool
@@ -69,79 +74,70 @@ type entry struct {
 
 func newEntry(table commit.TableID, selection Selection) entry {
 	if selection.Record == nil {
-		return entry{}
+		return entry{hasMovedRow: selection.hasMovedRow && selection.parents != nil, parents: selection.parents}
 	}
 	return entry{true, selection.Record.Verdicts != nil || selection.isAbridged, selection.hasMovedRow, GetFingerprint(table, selection.Record), selection.parents}
 }
 
 func (e entry) isUnaltered() bool { return e.isHeld && !e.isAltered }
 
-func encodeEntryKey(id derive.RowID) []byte {
-	return append(kv.EncodeNumbers(uint64(id.Table)), id.Key...)
+// getParentFingerprint returns the first fingerprint of the parents under birthKey, or one for which scope.DecodeParent returns nil.
+func (e entry) getParentFingerprint(birthKey string) uint64 {
+	for _, parent := range e.parents {
+		if parent.key == birthKey {
+			return parent.fingerprint
+		}
+	}
+	return math.MaxUint64
+}
+
+// appendElements appends the keys that the filter needs for the entry, which is not zero. It omits birthKey unless includesBirthKey is true.
+func (e entry) appendElements(elements []filterElement, table commit.TableID, birthKey []byte, includesBirthKey bool, slot int) []filterElement {
+	if includesBirthKey {
+		elements = append(elements, newFilterElement(table, birthKey, slot))
+	}
+	for _, parent := range e.parents {
+		if parent.key != string(birthKey) {
+			elements = append(elements, newFilterElement(table, []byte(parent.key), slot))
+		}
+	}
+	return elements
 }
 
 func decodeEntryKey(key []byte) derive.RowID {
 	return derive.RowID{Table: commit.TableID(binary.BigEndian.Uint64(key)), Key: string(key[8:])}
 }
 
-// encode returns nil for the zero entry. A present key that equals birthKey is empty.
-func (e entry) encode(birthKey string) []byte {
-	if !e.isHeld {
+// appendTo returns nil for the zero entry. A present key that equals birthKey is empty.
+func (e entry) appendTo(buffer, birthKey []byte) []byte {
+	if !e.isHeld && e.parents == nil {
 		return nil
 	}
-	encoded := wire.AppendFlag(wire.AppendFlag(kv.EncodeNumbers(e.fingerprint), e.isAltered), e.hasMovedRow)
+	buffer = wire.AppendFlag(wire.AppendFlag(binary.BigEndian.AppendUint64(buffer, e.fingerprint), e.isAltered), e.hasMovedRow)
+	if !e.isHeld {
+		buffer[len(buffer)-2] = notHeld
+	}
 	for _, parent := range e.parents {
-		if parent.key == birthKey {
+		if parent.key == string(birthKey) {
 			parent.key = ""
 		}
-		encoded = binary.AppendUvarint(wire.AppendBytes(encoded, parent.key), parent.fingerprint)
+		buffer = binary.AppendUvarint(wire.AppendBytes(buffer, parent.key), parent.fingerprint)
 	}
-	return encoded
+	return buffer
 }
+
+// notHeld replaces the flag isAltered in the encoding of an entry.
+const notHeld = 2
 
 func decodeEntry(birthKey string, encoded []byte) (entry, error) {
 	if encoded == nil {
 		return entry{}, nil
 	}
 	reader := wire.NewReader(encoded)
-	e := entry{isHeld: true, fingerprint: reader.ReadUint64(), isAltered: reader.ReadUint8() != 0, hasMovedRow: reader.ReadUint8() != 0}
+	fingerprint, form := reader.ReadUint64(), reader.ReadUint8()
+	e := entry{isHeld: form != notHeld, isAltered: form == 1, fingerprint: fingerprint, hasMovedRow: reader.ReadUint8() != 0}
 	for len(reader.Remaining()) > 0 {
 		e.parents = append(e.parents, parentKey{cmp.Or(reader.ReadString(), birthKey), reader.ReadUvarint()})
 	}
 	return e, kv.MarkCorrupt(reader.Finish())
-}
-
-// Change is a record that a scoped node must replace or evict.
-type Change struct {
-	derive.RowID
-	// IsUnaltered is true if the scope holds exactly the stored versions, without a verdict.
-	IsUnaltered bool
-	// Writers is not empty if a node that had the record's previous Selection, and has applied these commits, has computed the new one by itself.
-	// Fingerprint is then its GetFingerprint.
-	Writers     []causal.Dot
-	Fingerprint uint64
-	// LastSequence is that of the first cursor which includes the change. It is zero in a whole copy.
-	LastSequence uint64
-	// Stored, unless nil, is the value that the view stores at the key.
-	Stored []byte
-}
-
-func (c *Change) appendTo(buffer []byte) []byte {
-	if buffer = causal.AppendDots(wire.AppendFlag(wire.AppendBytes(buffer, encodeEntryKey(c.RowID)), c.IsUnaltered), c.Writers); len(c.Writers) > 0 {
-		buffer = binary.BigEndian.AppendUint64(buffer, c.Fingerprint)
-	}
-	return buffer
-}
-
-func decodeChanges(encoded []byte, visit func(Change)) error {
-	reader := wire.NewReader(encoded)
-	for len(reader.Remaining()) > 0 {
-		key := wire.NewReader(reader.ReadBytes())
-		change := Change{RowID: derive.RowID{Table: commit.TableID(key.ReadUint64()), Key: string(key.Remaining())}}
-		if change.IsUnaltered, change.Writers = reader.ReadUint8() != 0, causal.ReadDots(&reader); len(change.Writers) > 0 {
-			change.Fingerprint = reader.ReadUint64()
-		}
-		visit(change)
-	}
-	return kv.MarkCorrupt(reader.Finish())
 }

@@ -1,6 +1,9 @@
 package scoping
 
 import (
+	"math/bits"
+	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/cespare/xxhash/v2"
@@ -17,16 +20,14 @@ const (
 // keyHash is the hash of a key of a table, with zeros in its slotBits. It is never zero.
 type keyHash uint64
 
-// rootValueTable stands for the parent of the root table, whose keys are the values of the scopes.
-const rootValueTable commit.TableID = 0
-
 func hashKey(table commit.TableID, key []byte) keyHash {
-	return keyHash((xxhash.Sum64(key)^uint64(table))&^slotMask | 1<<63)
+	return keyHash((xxhash.Sum64(key)^uint64(table)*0x9e3779b97f4a7c15)&^slotMask | 1<<63)
 }
 
-// keyFilter maps keys to the slots of the scopes that hold or once held them. A lookup takes one cache miss, however many scopes there are, and
-// no lock. Only one goroutine at a time may add.
+// keyFilter maps keys to the slots of the scopes that they concern or once concerned. A lookup takes one cache miss, however many scopes there are,
+// and no lock.
 type keyFilter struct {
+	mutex sync.Mutex // guards additions
 	// elements is a table with linear probing, at most half full.
 	elements     atomic.Pointer[[]atomic.Uint64]
 	elementCount int
@@ -47,11 +48,33 @@ func (f *keyFilter) visitSlots(hash keyHash, visit func(slot int)) {
 	}
 }
 
-// addKey returns false if the filter already maps hash to slot.
-func (f *keyFilter) addKey(hash keyHash, slot int) bool {
+// filterElement maps a keyHash to a slot.
+type filterElement uint64
+
+func newFilterElement(table commit.TableID, key []byte, slot int) filterElement {
+	return filterElement(hashKey(table, key)) | filterElement(slot)
+}
+
+// addElements returns false if the filter already has all of elements.
+func (f *keyFilter) addElements(elements []filterElement) (hasNew bool) {
+	for part := range slices.Chunk(elements, keysPerTask) { // a large scope's start delays no other
+		f.mutex.Lock()
+		table := f.reserveLocked(len(part))
+		for _, element := range part {
+			if insertElement(table, uint64(element)) {
+				hasNew, f.elementCount = true, f.elementCount+1
+			}
+		}
+		f.mutex.Unlock()
+	}
+	return hasNew
+}
+
+// reserveLocked returns the table, with room for addedCount more elements.
+func (f *keyFilter) reserveLocked(addedCount int) []atomic.Uint64 {
 	table := f.elements.Load()
-	if table == nil || 2*f.elementCount >= len(*table) {
-		grown := make([]atomic.Uint64, max(1024, 4*f.elementCount))
+	if table == nil || 2*(f.elementCount+addedCount) > len(*table) {
+		grown := make([]atomic.Uint64, 1<<bits.Len(uint(2*(f.elementCount+addedCount))))
 		for index := 0; table != nil && index < len(*table); index++ {
 			if element := (*table)[index].Load(); element != 0 {
 				insertElement(grown, element)
@@ -60,11 +83,7 @@ func (f *keyFilter) addKey(hash keyHash, slot int) bool {
 		table = &grown
 		f.elements.Store(table)
 	}
-	isNew := insertElement(*table, uint64(hash)|uint64(slot))
-	if isNew {
-		f.elementCount++
-	}
-	return isNew
+	return *table
 }
 
 func insertElement(table []atomic.Uint64, element uint64) bool {

@@ -167,17 +167,6 @@ func (s *Selector) findFormerParent(rule *scope.Rule, row *merge.Row) *scope.Par
 	return rule.NewFormerParent(row)
 }
 
-// hasRewrittenMarker reports whether a deleted row of record can have had another owner since its deletion. An index has no entry for a
-// former parent whose marker is of another scope, so it cannot compare those.
-func hasRewrittenMarker(record *merge.Record) bool {
-	return slices.ContainsFunc(record.GetPresence(), func(deletion merge.Version) bool {
-		return scope.NeedsOwner(&deletion) && (deletion.Kind != commit.KindWrite || !deletion.Origin.IsZero() ||
-			slices.ContainsFunc(record.Versions, func(other merge.Version) bool {
-				return other.Generation == deletion.Generation && other.Dot != deletion.Dot
-			}))
-	})
-}
-
 // addMissingOwners gives each deletion of record that is older than the scopes the owner in its tombstone. Collection keeps a tombstone while
 // a conflict needs it. A child gets only its parent, since the root values can have changed since the deletion.
 func (s *Selector) addMissingOwners(rule *scope.Rule, key []byte, record *merge.Record) {

@@ -3,8 +3,7 @@ package scoping
 import (
 	"bytes"
 	"cmp"
-	"context"
-	"maps"
+	"encoding/binary"
 	"slices"
 	"sync"
 
@@ -17,243 +16,304 @@ import (
 	"meshdb/internal/storage/kv"
 )
 
-// keysPerTask is about 10 ms of work.
-const keysPerTask = 1024
+const (
+	// keysPerTask is a few milliseconds of work.
+	keysPerTask = 1024
+	// scannedConflictsPerLookup is the number of conflicts that a scan reads in the time of one lookup.
+	scannedConflictsPerLookup = 8
+	// concurrentTableCount lets the serial steps of one table overlap the decisions of the next.
+	concurrentTableCount = 3
+)
 
-// scannedConflictsPerLookup is the number of conflicts that a scan reads in the time of one lookup.
-const scannedConflictsPerLookup = 8
-
-// pass is one update of an index. It decides its candidates, parents first, and adds the records that a changed decision can affect.
+// pass is one update of an index. It decides its candidates table by table, parents first, and adds the records that a changed decision can affect.
 type pass struct {
 	*Membership
-	ctx             context.Context
-	index           *index
-	tables          map[commit.TableID]*tableWork
-	scannedPrefixes map[derive.RowID]bool // by addConflictingRows
-	// isWhole is true if the candidates include every held record and every row of a conflict.
-	isWhole   bool
-	signature uint64 // of hashDefinition
-	err       error  // the first
+	index  *index
+	input  passInput
+	tables map[commit.TableID]*tableWork
+	// getNewEpochs describes the commits that the index lacks.
+	getNewEpochs func() map[causal.Epoch]newEpoch
+	elements     []filterElement // of values and pins
 
-	entries         kv.Run
-	addedEntryCount int64
-	changes         []Change
-	watchedKeys     []derive.RowID
+	// stored is closed when the pass has failed with err, or the index has stored it.
+	stored chan struct{}
+	err    error
 }
 
-// tableWork is the candidates of one table.
+type newEpoch struct {
+	firstSequence uint64
+	isOfAuthor    bool
+}
+
+// tableWork is the candidates and the results of one table.
 type tableWork struct {
-	// isWritten has every candidate's birth key. It is true if a new commit of the scope's own nodes wrote there.
-	isWritten map[string]bool
-	pending   []string
-	// conflictingKeys, unless nil, has the present key of each row with a foreign_key or unique conflict.
-	conflictingKeys map[string]bool
-	// parents has the entry.parents of the decided candidates.
-	parents map[string][]parentKey
-	// references has the parents' keys, or root values, whose rows are to be added. It is true if that includes rows without an index entry.
-	// The tables of one parent share it, and getSortedReferences.
-	references          map[string]bool
-	getSortedReferences func() []string
-	// hasChangedOwner is true if an existing row of the table, or of an ancestor, can have entered or left the scope.
-	hasChangedOwner bool
+	rule *scope.Rule
+	// isWhole is true if the candidates include every record that has an entry or needs one.
+	isWhole bool
+	marked  [][]candidate // oldest first
+	found   []candidate
+	decided [][]candidate // each by ascending key
+	// references has the ascending keys of the parents, or root values, whose regular records are candidates.
+	references      [][]byte
+	conflictingKeys keySet
+	scannedPrefixes map[string]bool // of unique conflicts
+
+	// finished is closed when the following fields are final.
+	finished chan struct{}
+	err      error
+	tasks    []*decisionTask
+	// roundCount is the number of ascending series in tasks.
+	roundCount int
+	changes    []Change // by ascending key
+	// parents has the result of entry.getParentFingerprint for each decided record, if the table has children. storedParents caches that of others.
+	parents       map[string]uint64
+	storedParents sync.Map
+	// changedParents and createdParents have the present keys whose children can have another decision.
+	changedParents, createdParents [][]byte
 }
 
-func (w *tableWork) addKey(key string, isWritten bool) {
-	wasWritten, isAdded := w.isWritten[key]
-	if !isAdded {
-		w.pending = append(w.pending, key)
+func newPass(updated *index, membership *Membership, input passInput) *pass {
+	p := &pass{Membership: membership, index: updated, input: input, tables: map[commit.TableID]*tableWork{}, stored: make(chan struct{})}
+	for id, rule := range membership.Rules.ByTable {
+		p.tables[id] = &tableWork{rule: rule, finished: make(chan struct{})}
 	}
-	if !isAdded || isWritten && !wasWritten {
-		w.isWritten[key] = isWritten
-	}
-}
-
-func newPass(ctx context.Context, updated *index, membership *Membership) *pass {
-	p := &pass{Membership: membership, ctx: ctx, index: updated, tables: map[commit.TableID]*tableWork{}, scannedPrefixes: map[derive.RowID]bool{}}
-	for id := range membership.Rules.ByTable {
-		work := &tableWork{isWritten: map[string]bool{}, references: map[string]bool{}, parents: map[string][]parentKey{}}
-		p.tables[id], work.getSortedReferences = work, sync.OnceValue(func() []string { return slices.Sorted(maps.Keys(work.references)) })
-	}
-	for _, parent := range membership.Rules.ByTable {
-		for _, child := range parent.Children {
-			work, first := p.tables[child.Table.ID], p.tables[parent.Children[0].Table.ID]
-			work.references, work.getSortedReferences = first.references, first.getSortedReferences
+	p.getNewEpochs = sync.OnceValue(func() map[causal.Epoch]newEpoch {
+		epochs := map[causal.Epoch]newEpoch{}
+		for _, added := range input.routed.ListMissing(input.indexed) {
+			epochs[added.Epoch] = newEpoch{added.First, p.isAuthorNode(p.View.GetNodeName(causal.Dot{Epoch: added.Epoch, Sequence: added.First}))}
 		}
-	}
+		return epochs
+	})
 	return p
 }
 
-func (p *pass) recordError(err error) { p.err = cmp.Or(p.err, err, p.ctx.Err()) }
-
-func (p *pass) addKey(table commit.TableID, key string) {
-	if work := p.tables[table]; work != nil { // otherwise a later view has the table
-		work.addKey(key, false)
-	}
+// isIndexed reports whether the index of m has the records of the table of rule.
+func (m *Membership) isIndexed(rule *scope.Rule) bool {
+	return rule.HasMembers() && (rule.Kind == scope.KindShared) == (m.Name == sharedName)
 }
 
-func (p *pass) addChildren(parent *scope.Rule, presentKey string, includesHidden bool) {
-	if len(parent.Children) > 0 {
-		references := p.tables[parent.Children[0].Table.ID].references
-		references[presentKey] = references[presentKey] || includesHidden
+func (p *pass) decideTables() error {
+	if err := p.addCandidates(); err != nil {
+		return err
 	}
-}
-
-func (p *pass) run() error {
-	level := slices.DeleteFunc(slices.Clone(p.Rules.Ordered), func(rule *scope.Rule) bool { return rule.Parent != nil })
-	for len(level) > 0 && p.err == nil {
-		p.addReferringRows(level)
-		for p.err == nil && p.decidePending(level) {
+	pool, checkReads := p.index.indexer.getPool(), p.View.Store.GetGraph().WatchReads()
+	if pool.Size = min(pool.Size, concurrentTableCount); p.input.count < keysPerTask && p.index.state.revision > 0 {
+		pool.Size = 1
+	}
+	return pool.Run(len(p.Rules.Ordered), func(position int) error {
+		work := p.tables[p.Rules.Ordered[position].Table.ID]
+		defer close(work.finished)
+		if work.rule.Parent != nil {
+			parent := p.tables[work.rule.Parent.Table.ID]
+			if pool.Size > 1 {
+				concurrent.RunWithoutCore(func() { <-parent.finished })
+			}
+			work.err = parent.err
 		}
-		var children []*scope.Rule
-		for _, rule := range level {
-			children = append(children, rule.Children...)
-			if rule.Parent != nil && p.tables[rule.Parent.Table.ID].hasChangedOwner && !p.isWhole {
-				p.tables[rule.Table.ID].hasChangedOwner = true
-				p.addChildrenOfFormerParents(rule)
+		if work.err == nil {
+			work.err = cmp.Or(p.decideTable(work), checkReads())
+		}
+		return work.err
+	})
+}
+
+func (p *pass) decideTable(work *tableWork) (err error) {
+	if err := p.addReferringRows(work); err != nil {
+		return err
+	}
+	for len(work.found)+len(work.marked) > 0 { // a decision can add keys of its own table
+		candidates, firstTask := work.takeCandidates(), len(work.tasks)
+		if work.conflictingKeys == nil && p.isIndexed(work.rule) {
+			if work.conflictingKeys, err = p.findConflictingKeys(p.index.indexer.lifetime, work.rule, scannedConflictsPerLookup*len(candidates)); err != nil {
+				return err
 			}
 		}
-		level = children
-	}
-	return p.err
-}
-
-func (p *pass) runTasks(taskCount int, runTask func(index int) error) {
-	p.recordError(concurrent.Pool{Context: p.ctx, Size: p.View.Store.GetOptions().WorkerCount}.Run(taskCount, runTask))
-}
-
-// decision is the result for one candidate.
-type decision struct {
-	before, after entry
-	linkedKeys    []string
-	// conflictPrefixes names the conflicts of other rows whose verdicts can depend on this record.
-	conflictPrefixes [][]byte
-	writers          []causal.Dot // as in Change
-	// isNew is true if the record was first inserted after the previous pass.
-	isNew bool
-	// hasRewrittenMarker is Selection.hasRewrittenMarker.
-	hasRewrittenMarker bool
-}
-
-// decidePending decides the pending keys of the tables of level, and returns false if there were none. A decision can add keys of its own table.
-func (p *pass) decidePending(level []*scope.Rule) bool {
-	type task struct {
-		rule          *scope.Rule
-		keys          []string
-		decisions     []decision
-		tableKeyCount int
-	}
-	var tasks []task
-	level = slices.DeleteFunc(slices.Clone(level), func(rule *scope.Rule) bool { return len(p.tables[rule.Table.ID].pending) == 0 })
-	p.runTasks(len(level), func(index int) error { return p.prepareTable(level[index]) })
-	for _, rule := range level {
-		work := p.tables[rule.Table.ID]
-		for keys := range slices.Chunk(work.pending, keysPerTask) {
-			tasks = append(tasks, task{rule, keys, make([]decision, len(keys)), len(work.pending)})
+		for part := range slices.Chunk(candidates, keysPerTask) {
+			work.tasks = append(work.tasks, &decisionTask{pass: p, work: work, candidates: part})
 		}
-		work.pending = nil
-	}
-	p.runTasks(len(tasks), func(index int) error {
-		return p.decideRange(tasks[index].rule, tasks[index].keys, tasks[index].decisions, tasks[index].tableKeyCount)
-	})
-	for _, done := range tasks {
-		for index := 0; index < len(done.keys) && p.err == nil; index++ {
-			p.addDecision(done.rule, done.keys[index], &done.decisions[index])
+		p.index.indexer.decidedCount.Add(int64(len(candidates)))
+		tasks := work.tasks[firstTask:]
+		if err := p.index.indexer.getPool().Run(len(tasks), func(index int) error { return tasks[index].run(len(candidates)) }); err != nil {
+			return err
+		} else if err := p.addResults(work, tasks); err != nil {
+			return err
 		}
 	}
-	return len(tasks) > 0
+	work.decided, work.roundCount = nil, len(work.decided)
+	return p.addChildren(work)
 }
 
-// prepareTable sorts the pending keys of rule's table, and sets its conflictingKeys if that is cheaper than a lookup for each.
-func (p *pass) prepareTable(rule *scope.Rule) (err error) {
-	work := p.tables[rule.Table.ID]
-	if slices.Sort(work.pending); work.conflictingKeys != nil || p.View.GetTableCounts(rule.Table.ID).Conflicts > scannedConflictsPerLookup*int64(len(work.pending)) {
-		return nil
+// addResults combines one round of tasks.
+func (p *pass) addResults(work *tableWork, tasks []*decisionTask) (err error) {
+	if work.parents == nil && len(work.rule.Children) > 0 {
+		work.parents = make(map[string]uint64, len(work.decided[0]))
 	}
-	work.conflictingKeys, err = p.findConflictingKeys(p.ctx, rule)
+	changes := make([][]Change, len(tasks))
+	for position, done := range tasks {
+		changes[position], done.changes = done.changes, nil
+		for _, parent := range done.parents {
+			work.parents[parent.key] = parent.fingerprint
+		}
+		work.changedParents, work.createdParents = append(work.changedParents, done.changedParents...), append(work.createdParents, done.createdParents...)
+		for _, key := range done.linkedKeys {
+			work.addKey([]byte(key))
+		}
+		for _, prefix := range done.uniquePrefixes {
+			if work.scannedPrefixes == nil {
+				work.scannedPrefixes = map[string]bool{}
+			}
+			if !work.scannedPrefixes[string(prefix)] {
+				work.scannedPrefixes[string(prefix)], err = true, cmp.Or(err, p.index.indexer.scanConflictingKeys(p.Membership, work.rule, prefix, work.addKey))
+			}
+		}
+	}
+	work.changes = mergeChanges(work.changes, slices.Concat(changes...), 0)
 	return err
 }
 
-// findConflictingKeys returns the present key of each row of rule's table with a foreign_key or unique conflict.
-func (m *Membership) findConflictingKeys(ctx context.Context, rule *scope.Rule) (keys map[string]bool, err error) {
-	keys = map[string]bool{}
-	for _, kind := range []merge.ConflictKind{merge.ConflictForeignKey, merge.ConflictUnique} {
-		err = cmp.Or(err, m.View.GetState().ScanPrefix(kv.GetConflictSpace(rule.Table.ID), []byte{byte(kind)}, func(key, stored []byte) error {
-			keys[string(derive.DecodeConflict(rule.Table, key, stored).RowKey)] = true
-			return ctx.Err()
-		}))
+// decisionTask decides ascending candidates of one table.
+type decisionTask struct {
+	pass       *pass
+	work       *tableWork
+	candidates []candidate
+	selector   *Selector
+
+	changes         []Change
+	writers         []causal.Dot // holds each Change.Writers
+	entries         kv.Run
+	addedEntryCount int64
+	elements        []filterElement
+	parents         []parentKey // by birth key
+	linkedKeys      []string
+	// uniquePrefixes names the conflicts of other rows whose verdicts can depend on a changed record.
+	uniquePrefixes                 [][]byte
+	changedParents, createdParents [][]byte
+}
+
+func (t *decisionTask) run(tableKeyCount int) (err error) {
+	p, rule := t.pass, t.work.rule
+	t.selector = p.NewSelector()
+	t.selector.findKnownParent, t.selector.reusedRecord = p.findIndexedParent, new(merge.Record)
+	t.selector.mayHaveEntryConflict = func(table commit.TableID, presentKey []byte) bool {
+		return p.tables[table].conflictingKeys.mayHaveKey(table, presentKey)
 	}
-	return keys, err
-}
-
-func (p *pass) mayHaveEntryConflict(table commit.TableID, presentKey []byte) bool {
-	keys := p.tables[table].conflictingKeys
-	return keys == nil || keys[string(presentKey)]
-}
-
-func (p *pass) decideRange(rule *scope.Rule, keys []string, decisions []decision, tableKeyCount int) (err error) {
-	selector, table := p.NewSelector(), rule.Table.ID
-	selector.findKnownParent, selector.mayHaveEntryConflict = p.findIndexedParent, p.mayHaveEntryConflict
-	rows := selector.state.NewPartialLookupCursor(kv.GetRowSpace(table), len(keys), tableKeyCount, selector.state.Counts[table].Rows)
-	defer kv.CloseCursor(rows, &err)
-	entries := p.View.Store.ReadScopeIndex().NewLookupCursor(p.index.entrySpace, 0, 0)
+	rows, entries := t.selector.newRowReader(rule, len(t.candidates), tableKeyCount), p.View.Store.ReadScopeIndex().NewLookupCursor(p.index.entrySpace, 0, 0)
+	defer rows.close(&err)
 	defer kv.CloseCursor(entries, &err)
-	for index, key := range keys {
-		result := &decisions[index]
-		selection, err := selector.selectRecord(rule, []byte(key), rows.Lookup([]byte(key)), false)
-		if err == nil {
-			result.before, err = decodeEntry(key, entries.Lookup(encodeEntryKey(derive.RowID{Table: table, Key: key})))
+	isSelected := p.isIndexed(rule) || rule.Kind == scope.KindShared && p.index.state.isOfFormat5
+	if p.index.state.revision > 0 || p.index.state.isOfFormat5 {
+		t.changes = make([]Change, 0, len(t.candidates))
+	}
+	entryKey := kv.EncodeNumbers(uint64(rule.Table.ID))
+	for _, decided := range t.candidates {
+		var selection Selection
+		if isSelected {
+			if selection, err = t.selector.selectRecord(rule, decided.key, rows.read(decided), false); err != nil {
+				return err
+			}
 		}
-		if err = cmp.Or(err, p.ctx.Err()); err != nil {
+		entryKey = append(entryKey[:8], decided.key...)
+		key, encoded := string(decided.key), entries.Lookup(entryKey)
+		before, err := decodeEntry(key, encoded)
+		if err != nil {
 			return err
 		}
-		result.hasRewrittenMarker = selection.hasRewrittenMarker
-		if result.after, result.linkedKeys = newEntry(table, selection), selection.linkedKeys; result.before.fingerprint == result.after.fingerprint {
+		after := newEntry(rule.Table.ID, selection)
+		if t.addChange(decided, key, before, after, selection.Record); !p.isIndexed(rule) {
+			after = entry{}
+		}
+		t.addEntry(decided, entryKey, encoded, before, after)
+		t.addDependents(decided, key, before, after, selection)
+	}
+	err, t.selector, t.candidates = t.selector.err, nil, nil
+	return err
+}
+
+func (t *decisionTask) addChange(decided candidate, key string, before, after entry, record *merge.Record) {
+	// A node that has written a record keeps it until a download names it.
+	if t.changes == nil || before.fingerprint == after.fingerprint && before.isAltered == after.isAltered && !decided.isWritten {
+		return
+	}
+	change := Change{RowID: derive.RowID{Table: t.work.rule.Table.ID, Key: key}, IsUnaltered: after.isUnaltered(), Fingerprint: after.fingerprint, Stored: decided.stored}
+	change.LastSequence = t.pass.index.state.list.lastSequence + 1
+	if before.fingerprint != after.fingerprint && after.isUnaltered() && !before.isAltered {
+		change.Writers = t.findWriters(record, before.isHeld)
+	}
+	t.changes = append(t.changes, change)
+}
+
+// findWriters returns the Change.Writers of record, which is unaltered and was so before.
+func (t *decisionTask) findWriters(record *merge.Record, wasHeld bool) []causal.Dot {
+	start, epochs := len(t.writers), t.pass.getNewEpochs()
+	for index := range record.Versions {
+		dot := record.Versions[index].Dot
+		if index > 0 && dot == record.Versions[index-1].Dot || slices.Contains(t.writers[start:], dot) {
 			continue
 		}
-		if selection.Record != nil {
-			p.findWriters(result, selection.Record)
-		}
-		if !p.isWhole {
-			result.conflictPrefixes = selector.listUniquePrefixes(rule, key)
+		epoch, isNew := epochs[dot.Epoch]
+		if isNew = isNew && dot.Sequence >= epoch.firstSequence; isNew && !epoch.isOfAuthor || !isNew && !wasHeld {
+			t.writers = t.writers[:start]
+			return nil
+		} else if isNew {
+			t.writers = append(t.writers, dot)
 		}
 	}
-	return selector.err
+	return slices.Clip(t.writers[start:])
+}
+
+func (t *decisionTask) addEntry(decided candidate, entryKey, encodedBefore []byte, before, after entry) {
+	var storage [64]byte
+	encoded := after.appendTo(storage[:0], decided.key)
+	if bytes.Equal(encoded, encodedBefore) {
+		return
+	} else if t.entries.Add(entryKey, encoded); after.isHeld && !before.isHeld {
+		t.addedEntryCount++
+	} else if before.isHeld && !after.isHeld {
+		t.addedEntryCount--
+	}
+	if encoded != nil && t.pass.Name != sharedName {
+		t.elements = after.appendElements(t.elements, t.work.rule.Table.ID, decided.key, !decided.isRouted, t.pass.index.subscription.slot)
+	}
+}
+
+// addDependents adds the keys whose decisions can have changed with that of the record at key.
+func (t *decisionTask) addDependents(decided candidate, key string, before, after entry, selection Selection) {
+	rule := t.work.rule
+	t.linkedKeys = append(t.linkedKeys, selection.linkedKeys...)
+	if before.fingerprint != after.fingerprint && !t.work.isWhole && t.pass.isIndexed(rule) && (selection.hasMovedRow || t.selector.mayHaveEntryConflict(rule.Table.ID, decided.key)) {
+		t.uniquePrefixes = append(t.uniquePrefixes, t.selector.listUniquePrefixes(rule, key)...)
+	}
+	if len(rule.Children) == 0 {
+		return
+	}
+	if t.parents = append(t.parents, parentKey{key, after.getParentFingerprint(key)}); slices.Equal(before.parents, after.parents) {
+		return
+	}
+	for _, parent := range slices.Concat(before.parents, after.parents) {
+		if decided.isCreated && before.parents == nil && parent.key == key {
+			t.createdParents = append(t.createdParents, decided.key)
+		} else {
+			t.changedParents = append(t.changedParents, []byte(parent.key))
+		}
+	}
 }
 
 // findIndexedParent returns the usual parent, which has its birth key and one insert, without reading it or its ancestors. Its table is decided.
-func (p *pass) findIndexedParent(id derive.RowID) (*scope.Parent, error) {
-	parents := p.tables[id.Table].parents[id.Key]
-	if _, isCandidate := p.tables[id.Table].isWritten[id.Key]; !isCandidate {
-		encoded, readErr := p.View.Store.ReadScopeIndex().Get(p.index.entrySpace, encodeEntryKey(id))
-		held, err := decodeEntry(id.Key, encoded)
-		if parents = held.parents; readErr != nil || err != nil {
-			return nil, cmp.Or(readErr, err)
-		}
+func (p *pass) findIndexedParent(table commit.TableID, key []byte) (*scope.Parent, error) {
+	work := p.tables[table]
+	if fingerprint, isDecided := work.parents[string(key)]; isDecided {
+		return scope.DecodeParent(fingerprint), nil
+	} else if fingerprint, isCached := work.storedParents.Load(string(key)); isCached {
+		return scope.DecodeParent(fingerprint.(uint64)), nil
 	}
-	for _, parent := range parents {
-		if parent.key == id.Key {
-			return scope.DecodeParent(parent.fingerprint), nil
-		}
+	encoded, readErr := p.View.Store.ReadScopeIndex().Get(p.index.entrySpace, append(binary.BigEndian.AppendUint64(make([]byte, 0, 8+len(key)), uint64(table)), key...))
+	birthKey := string(key)
+	held, err := decodeEntry(birthKey, encoded)
+	if readErr != nil || err != nil {
+		return nil, cmp.Or(readErr, err)
 	}
-	return nil, nil
-}
-
-// findWriters sets the writers and isNew of result, whose entry after is that of record.
-func (p *pass) findWriters(result *decision, record *merge.Record) {
-	hasOldVersion, isDerivable := false, !result.before.isAltered && !result.after.isAltered
-	for index := range record.Versions {
-		dot := record.Versions[index].Dot
-		if index > 0 && dot == record.Versions[index-1].Dot || slices.Contains(result.writers, dot) {
-			continue
-		} else if p.index.indexed.Covers(dot) {
-			hasOldVersion = true
-		} else if result.writers = append(result.writers, dot); !p.isAuthorNode(p.View.GetNodeName(dot)) {
-			isDerivable = false
-		}
-	}
-	if result.isNew = !hasOldVersion && record.IsPlain() && record.Versions[0].Kind == commit.KindWrite; !isDerivable || hasOldVersion && !result.before.isHeld {
-		result.writers = nil
-	}
+	work.storedParents.Store(birthKey, held.getParentFingerprint(birthKey))
+	return scope.DecodeParent(held.getParentFingerprint(birthKey)), nil
 }
 
 // listUniquePrefixes returns the key prefix of each unique conflict of a row in the record at key.
@@ -269,47 +329,4 @@ func (s *Selector) listUniquePrefixes(rule *scope.Rule, key string) (prefixes []
 		}
 	}
 	return prefixes
-}
-
-func (p *pass) addDecision(rule *scope.Rule, key string, result *decision) {
-	id, before, after := derive.RowID{Table: rule.Table.ID, Key: key}, result.before, result.after
-	if after.parents != nil {
-		p.tables[id.Table].parents[key] = after.parents
-	}
-	for _, linked := range result.linkedKeys {
-		p.addKey(id.Table, linked)
-	}
-	for _, prefix := range result.conflictPrefixes {
-		p.addConflictingRows(id.Table, string(prefix))
-	}
-	// A node that has written a record keeps it until a download names it.
-	if before.fingerprint != after.fingerprint || before.isAltered != after.isAltered || p.tables[id.Table].isWritten[key] {
-		p.changes = append(p.changes, Change{RowID: id, IsUnaltered: after.isUnaltered(), Writers: result.writers, Fingerprint: after.fingerprint})
-	}
-	if encoded := after.encode(key); !bytes.Equal(before.encode(key), encoded) {
-		p.entries.Add(encodeEntryKey(id), encoded)
-		p.watchedKeys = append(p.watchedKeys, listWatchedKeys(id, after)...)
-	}
-	if after.isHeld && !before.isHeld {
-		p.addedEntryCount++
-	} else if before.isHeld && !after.isHeld {
-		p.addedEntryCount--
-	}
-	hasSameOwner := func(left, right parentKey) bool {
-		return left.key == right.key && left.fingerprint|formerParentFlag == right.fingerprint|formerParentFlag
-	}
-	if result.hasRewrittenMarker || (!result.isNew || before.isHeld) && !slices.EqualFunc(before.parents, after.parents, hasSameOwner) {
-		p.tables[id.Table].hasChangedOwner = true
-	}
-	if result.hasRewrittenMarker {
-		for _, parentKey := range append([]string{key}, result.linkedKeys...) {
-			p.addChildren(rule, parentKey, true)
-		}
-	}
-	if p.isWhole || !slices.Equal(before.parents, after.parents) {
-		// Every write of a row without an index entry is marked, so a new parent needs no search for those.
-		for _, parent := range slices.Concat(before.parents, after.parents) {
-			p.addChildren(rule, parent.key, p.isWhole || !result.isNew || before.isHeld)
-		}
-	}
 }

@@ -28,10 +28,7 @@ type Selection struct {
 	isAbridged bool
 	// hasMovedRow is true if a row has moved to or from the record's key.
 	hasMovedRow bool
-	// hasRewrittenMarker is the function of that name, in a table with children. It is also true for a separation marker, which turns
-	// a child of the collision into an orphan without changing its conflict.
-	hasRewrittenMarker bool
-	// parents has the shown members and the former parents, if their table has children.
+	// parents has the shown members and the former parents, which need be no members, if their table has children.
 	parents []parentKey
 	// linkedKeys has the other records that share a primary key with a row of this one, and those of listSeparatedKeys.
 	linkedKeys []string
@@ -56,13 +53,16 @@ func (s *Selector) selectRecord(rule *scope.Rule, key, stored []byte, needsValue
 		return selection, nil
 	}
 	s.derivedOwners = nil
-	record := s.decodeRecord(rule.Table, key, stored, needsValues)
+	record := s.reusedRecord
+	if record == nil {
+		record = new(merge.Record)
+	}
+	s.decodeInto(record, rule.Table, key, stored, needsValues)
 	derivedOwners := slices.Clip(s.derivedOwners)
 	if selection.isAbridged = derivedOwners != nil; s.err != nil {
 		return selection, s.err
 	}
 	selection.hasMovedRow = record.Forwarding != nil || record.HasKeyVersion()
-	selection.hasRewrittenMarker = len(rule.Children) > 0 && (hasRewrittenMarker(record) || len(record.GetRegister(commit.SeparationColumn)) > 0)
 	var withheld []commit.Reference
 	var partialRows []*merge.Row
 	for row := range record.IterateRows() {
@@ -74,16 +74,16 @@ func (s *Selector) selectRecord(rule *scope.Rule, key, stored []byte, needsValue
 		if withheld = append(withheld, hidden...); !bytes.Equal(presentKey, key) {
 			selection.linkedKeys = append(selection.linkedKeys, string(presentKey))
 		}
-		if selection.linkedKeys = append(selection.linkedKeys, listSeparatedKeys(rule, row)...); !access.IsMember {
-			continue
-		}
-		if len(rule.Children) > 0 {
+		if selection.linkedKeys = append(selection.linkedKeys, listSeparatedKeys(rule, row)...); len(rule.Children) > 0 {
 			if former := s.findFormerParent(rule, row); former != nil {
 				selection.parents = append(selection.parents, parentKey{string(key), former.GetFingerprint() | formerParentFlag})
 				if row.IsDeleted() && !bytes.Equal(presentKey, key) {
 					selection.parents = append(selection.parents, parentKey{string(presentKey), former.GetFingerprint() | formerParentFlag})
 				}
 			}
+		}
+		if !access.IsMember {
+			continue
 		}
 		if selection.Members = append(selection.Members, row.GetGeneration()); len(hidden) > 0 {
 			partialRows = append(partialRows, row)

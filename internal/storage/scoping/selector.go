@@ -7,7 +7,11 @@ package scoping
 import (
 	"bytes"
 	"cmp"
+	"context"
+	"errors"
 	"slices"
+
+	"github.com/cespare/xxhash/v2"
 
 	"meshdb/internal/model/commit"
 	"meshdb/internal/model/merge"
@@ -31,35 +35,46 @@ type Membership struct {
 	authors     *authors
 	definitions *scope.Definitions
 	// For some tables, conflictingKeys has the result of findConflictingKeys, and parentKeys that of Selector.scanParentKeys.
-	conflictingKeys, parentKeys map[commit.TableID]map[string]bool
+	conflictingKeys, parentKeys map[commit.TableID]keySet
 }
 
 // NewMembership returns the named scope of definitions in view. It fails with scope.ErrUnknownScope if there is none.
 func NewMembership(view *store.View, definitions *scope.Definitions, name string) (*Membership, error) {
-	return newMembership(view, scope.NewRules(view.GetCatalog(), definitions), definitions, name, nil)
-}
-
-// newMembership reuses the authors of previous, which can be nil, if no setting has changed.
-func newMembership(view *store.View, rules *scope.Rules, definitions *scope.Definitions, name string, previous *Membership) (m *Membership, err error) {
-	if err := definitions.CheckScope(name); err != nil {
+	authors, err := loadAuthors(view)
+	if err != nil {
 		return nil, err
 	}
-	m = &Membership{View: view, Rules: rules, Name: name, definitions: definitions, values: rules.EncodeValues(definitions.Scopes[name]), pins: map[merge.RowID]merge.Tags{}}
-	for _, pin := range definitions.Pins {
+	return (&Membership{View: view, Rules: scope.NewRules(view.GetCatalog(), definitions), authors: authors, definitions: definitions}).selectScope(name)
+}
+
+// selectScope returns the named scope in the view of m.
+func (m *Membership) selectScope(name string) (*Membership, error) {
+	if err := m.definitions.CheckScope(name); err != nil {
+		return nil, err
+	}
+	selected := new(*m)
+	selected.Name, selected.values, selected.pins = name, m.Rules.EncodeValues(m.definitions.Scopes[name]), map[merge.RowID]merge.Tags{}
+	for _, pin := range m.definitions.Pins {
 		if pin.Scope != name {
 			continue
-		} else if id, inserts, isFound, err := ResolvePin(view, rules, pin); err != nil {
+		} else if id, inserts, isFound, err := ResolvePin(m.View, m.Rules, pin); err != nil {
 			return nil, err
 		} else if isFound {
-			m.pins[id] = merge.Tags{}.Add(m.pins[id]...).Add(inserts...)
+			selected.pins[id] = merge.Tags{}.Add(selected.pins[id]...).Add(inserts...)
 		}
 	}
-	if previous != nil && previous.authors.generation == view.GetAuthorGeneration() {
-		m.authors = previous.authors
-	} else {
-		m.authors, err = loadAuthors(view, name)
+	return selected, nil
+}
+
+// GetSignature identifies the rules, the definitions of the tables with members, and the scope's values. Views, accounts and pins do not change it.
+func (m *Membership) GetSignature() (signature uint64) {
+	for _, rule := range m.Rules.Ordered {
+		signature += rule.GetSignature().Hash()
 	}
-	return m, err
+	for component := range m.values {
+		signature += xxhash.Sum64String(component)
+	}
+	return signature
 }
 
 // Selector decides the records of a Membership. It is not safe for concurrent use.
@@ -69,37 +84,71 @@ type Selector struct {
 	parents       map[derive.RowID]*scope.Parent   // by present key; nil if that shows no member
 	formerParents map[derive.RowID][]*scope.Parent // caches listFormerParents
 	// findKnownParent, if set, is a shortcut for findParent. It returns nil if the row must be read.
-	findKnownParent func(derive.RowID) (*scope.Parent, error)
+	findKnownParent func(table commit.TableID, presentKey []byte) (*scope.Parent, error)
 	// mayHaveEntryConflict, if set, is a shortcut for listEntryConflicts.
 	mayHaveEntryConflict func(table commit.TableID, presentKey []byte) bool
-	epochs               epochScopes
-	constraints          map[*schema.Table][]constraint
-	duplicates           map[derive.RowID]bool // caches holdsAllDuplicates
-	projection           merge.Projection
-	derivedOwners        []commit.Reference // the deletions that addMissingOwners has changed during selectRecord
-	checkReads           func() error
-	err                  error // the first
+	// reusedRecord, if set, holds the versions of each Selection until the next.
+	reusedRecord  *merge.Record
+	hasAuthors    bool // of the scope
+	epochs        epochScopes
+	constraints   map[*schema.Table][]constraint
+	duplicates    map[derive.RowID]bool // caches holdsAllDuplicates
+	projection    merge.Projection
+	derivedOwners []commit.Reference // the deletions that addMissingOwners has changed during selectRecord
+	checkReads    func() error
+	err           error // the first
 }
 
 // NewSelector returns a selector for one goroutine.
 func (m *Membership) NewSelector() *Selector {
 	return &Selector{
 		Membership: m, state: m.View.GetState(), parents: map[derive.RowID]*scope.Parent{}, formerParents: map[derive.RowID][]*scope.Parent{}, epochs: epochScopes{},
-		mayHaveEntryConflict: m.mayHaveEntryConflict,
-		constraints:          map[*schema.Table][]constraint{}, duplicates: map[derive.RowID]bool{}, checkReads: m.View.Store.GetGraph().WatchReads(),
+		mayHaveEntryConflict: m.mayHaveEntryConflict, hasAuthors: m.authors.nodesByScope[m.Name] != nil,
+		constraints: map[*schema.Table][]constraint{}, duplicates: map[derive.RowID]bool{}, checkReads: m.View.Store.GetGraph().WatchReads(),
 	}
 }
 
 func (m *Membership) mayHaveEntryConflict(table commit.TableID, presentKey []byte) bool {
-	keys := m.conflictingKeys[table]
-	return keys == nil || keys[string(presentKey)]
+	return m.conflictingKeys[table].mayHaveKey(table, presentKey)
+}
+
+// keySet is keys of one table. A nil set is unknown.
+type keySet map[string]bool
+
+func (k keySet) mayHaveKey(_ commit.TableID, key []byte) bool { return k == nil || k[string(key)] }
+
+var errTooManyConflicts = errors.New("too many conflicts")
+
+// findConflictingKeys returns the present key of each row of rule's table with a foreign_key or unique conflict, or nil if those are more than maxCount.
+func (m *Membership) findConflictingKeys(ctx context.Context, rule *scope.Rule, maxCount int) (keys keySet, err error) {
+	keys = keySet{}
+	for _, kind := range []merge.ConflictKind{merge.ConflictForeignKey, merge.ConflictUnique} {
+		if err != nil || m.View.GetTableCounts(rule.Table.ID).Conflicts == 0 {
+			break
+		}
+		err = m.View.GetState().ScanPrefix(kv.GetConflictSpace(rule.Table.ID), []byte{byte(kind)}, func(key, stored []byte) error {
+			if maxCount--; maxCount < 0 {
+				return errTooManyConflicts
+			}
+			keys[string(derive.DecodeConflict(rule.Table, key, stored).RowKey)] = true
+			return ctx.Err()
+		})
+	}
+	if errors.Is(err, errTooManyConflicts) {
+		return nil, nil
+	}
+	return keys, err
 }
 
 func (s *Selector) recordError(err error) { s.err = cmp.Or(s.err, err) }
 
 // decodeRecord returns a record that aliases its arguments. Unless needsValues is true, it can lack a large value that decides nothing.
 func (s *Selector) decodeRecord(table *schema.Table, key, stored []byte, needsValues bool) *merge.Record {
-	record := new(merge.Record)
+	return s.decodeInto(new(merge.Record), table, key, stored, needsValues)
+}
+
+// decodeInto is decodeRecord, and reuses record.
+func (s *Selector) decodeInto(record *merge.Record, table *schema.Table, key, stored []byte, needsValues bool) *merge.Record {
 	s.recordError(derive.DecodeRow(record, &s.state, table.ID, key, stored, func(version *merge.Version) bool {
 		return needsValues || !record.IsPlain() || len(record.GetRegister(version.Column)) > 1
 	}))
@@ -294,7 +343,7 @@ func (s *Selector) addMovedInsertGrants(access *scope.Access, rule *scope.Rule, 
 }
 
 func (s *Selector) isAuthor(version *merge.Version) bool {
-	return s.authors.hasWritten(s.epochs, version.Dot) || !version.Origin.IsZero() && s.authors.hasWritten(s.epochs, version.Origin)
+	return s.hasWritten(version.Dot) || !version.Origin.IsZero() && s.hasWritten(version.Origin)
 }
 
 // findParent returns the member that the table of rule, which can be nil, shows under presentKey, or nil.
@@ -304,19 +353,18 @@ func (s *Selector) findParent(rule *scope.Rule, presentKey []byte) *scope.Parent
 	} else if keys := s.parentKeys[rule.Table.ID]; keys != nil && !keys[string(presentKey)] {
 		return nil
 	}
+	if s.findKnownParent != nil {
+		known, err := s.findKnownParent(rule.Table.ID, presentKey)
+		if s.recordError(err); known != nil {
+			return known
+		}
+	}
 	id := derive.RowID{Table: rule.Table.ID, Key: string(presentKey)}
 	parent, isCached := s.parents[id]
 	if isCached {
 		return parent
-	}
-	if s.findKnownParent != nil {
-		known, err := s.findKnownParent(id)
-		parent, s.err = known, cmp.Or(s.err, err)
-	}
-	if parent == nil {
-		if row := s.loadShownRow(rule.Table, id.Key); row != nil {
-			parent = newParent(row, s.findAccess(rule, row))
-		}
+	} else if row := s.loadShownRow(rule.Table, id.Key); row != nil {
+		parent = newParent(row, s.findAccess(rule, row))
 	}
 	if len(s.parents) >= maxCachedParentCount {
 		clear(s.parents)

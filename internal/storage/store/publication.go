@@ -107,7 +107,7 @@ func (s *Store) commitLocked(batch *pebble.Batch, tables *kv.Ingestion, admitted
 		s.database.Disk.Tracker.SetLastCommit(admitted.lastLocal)
 	}
 	s.database.Disk.Tracker.SetCounts(next.commitCount, next.localWriteCount)
-	s.reportWriteLocked(after, &next)
+	s.reportWriteLocked(after, &next, tables != nil)
 	s.conflictLog = s.conflictLog.appendWrite(s.written.state, after, ingested != nil)
 	s.setWrittenLocked(unpublishedWrite{s.newView(after, next), admitted, local})
 	return nil

@@ -114,6 +114,9 @@ func RequireScope(t testing.TB, laptop, server *storetest.Node, authority scope.
 	membership, err := scoping.NewMembership(view, definitions, own.GetScope().Name)
 	require.NoError(t, err)
 	require.Equal(t, []any{view.GetCommitCount(), view.GetCommitSet(), view.GetHeads()}, []any{own.GetCommitCount(), digest.CommitSet, digest.Heads})
+	if err := membership.VerifyIndex(); err != nil && !errors.Is(err, scoping.ErrOutdatedIndex) {
+		require.NoError(t, err, "the server has:\n%s", strings.Join(DescribeStoredRecords(t, server.Store), "\n"))
+	}
 
 	selector := membership.NewSelector()
 	requireSameLines := func(expected, actual []string) {
