@@ -17,13 +17,17 @@ const (
 	// and the memtable that they flush, and a compaction of four of them already rewrites every level.
 	catchUpDuration = time.Minute
 	catchUpFactor   = 2
+	// maxDeepL0Duration bounds the time for which merges keep maxSublevelCount sublevels or more. Each slows every later merge
+	// and read, so on a node that is behind they would otherwise postpone the compaction for ever longer.
+	maxDeepL0Duration = 15 * time.Second
 )
 
 // compactionPolicy decides when the compaction that Pebble has picked is postponed.
 //
 // Each sublevel of L0 slows every read, but each compaction of L0 rewrites the next level. So L0 grows to
 // maxSublevelCount while writes continue, and is compacted once they end. Pebble's threshold is constant, so Pebble has
-// the lower one. The first maxSublevelCount merges of a series postpone every compaction, so that they get the cores.
+// the lower one. The first maxSublevelCount merges of a series postpone every compaction, so that they get the cores, but
+// for no more than maxDeepL0Duration once L0 is that deep.
 type compactionPolicy struct {
 	maxSublevelCount, maxTableCount int
 
@@ -31,6 +35,7 @@ type compactionPolicy struct {
 	isMerging              bool
 	mergeCount             int // of the series
 	seriesEnd, lastWriteAt time.Time
+	deepSince              time.Time // zero while L0 has under maxSublevelCount sublevels
 	writtenBytes           uint64
 }
 
@@ -57,10 +62,17 @@ func (p *compactionPolicy) isPostponed(now time.Time, metrics *pebble.Metrics) b
 	if isInSeries || metrics.WAL.BytesIn != p.writtenBytes || p.lastWriteAt.IsZero() {
 		p.writtenBytes, p.lastWriteAt = metrics.WAL.BytesIn, now
 	}
+	top, factor := &metrics.Levels[0], 1
+	if int(top.Sublevels) < p.maxSublevelCount {
+		p.deepSince = time.Time{}
+	} else if p.deepSince.IsZero() {
+		p.deepSince = now
+	} else if now.Sub(p.deepSince) >= maxDeepL0Duration {
+		return false
+	}
 	if isInSeries && p.mergeCount <= p.maxSublevelCount {
 		return true
 	}
-	top, factor := &metrics.Levels[0], 1
 	if p.isMerging || now.Before(p.seriesEnd.Add(catchUpDuration)) {
 		factor = catchUpFactor
 	}

@@ -57,3 +57,18 @@ func TestL0GrowsDeeperOnlyDuringACatchUp(t *testing.T) {
 	require.False(t, isPostponed(20*time.Second, 16))
 	require.False(t, isPostponed(2*catchUpDuration, 8))
 }
+
+func TestLongMergesDoNotPostponeTheCompactionOfADeepL0(t *testing.T) {
+	policy := newCompactionPolicy(&pebble.Options{L0CompactionThreshold: 16, L0CompactionFileThreshold: 500})
+	metrics, start := new(pebble.Metrics), time.Now()
+	policy.setMerging(start, true)
+	isPostponed := func(elapsed time.Duration, sublevelCount int32) bool {
+		metrics.Levels[0].Sublevels = sublevelCount
+		return policy.isPostponed(start.Add(elapsed), metrics)
+	}
+	require.True(t, isPostponed(time.Minute, 7))
+	require.True(t, isPostponed(2*time.Minute, 8))
+	require.False(t, isPostponed(2*time.Minute+maxDeepL0Duration, 9))
+	require.True(t, isPostponed(3*time.Minute, 2))
+	require.True(t, isPostponed(4*time.Minute, 8))
+}
