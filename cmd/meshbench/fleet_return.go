@@ -30,6 +30,12 @@ func addBacklogRateFlag(flags *pflag.FlagSet) *float64 {
 	return flags.Float64("backlog-rate", 12_000, "operations a second of all servers while they write their backlog")
 }
 
+func addTrafficFlags(flags *pflag.FlagSet, options *fleetreturn.TrafficOptions) {
+	flags.Float64SliceVar(&options.SteadyRates, "steady-rates", nil, "edits a second on every server after the return, in consecutive stages")
+	flags.DurationVar(&options.SteadyDuration, "steady-duration", 30*time.Second, "duration of each of those stages")
+	flags.Float64Var(&options.ReferralRate, "referral-rate", 0, "referrals a second between the clinics without laptops, in all")
+}
+
 func newFleetReturnCommand(global *globalOptions) *cobra.Command {
 	var size workload.FleetOptions
 	var options fleetreturn.LocalOptions
@@ -44,6 +50,7 @@ the fleet apply only when the fixture is created. On many machines, use the subc
 	flags := command.Flags()
 	addFleetSizeFlags(flags, &size)
 	addLinkRatesFlag(flags, &options.Links)
+	addTrafficFlags(flags, &options.Traffic)
 	backlogRate := addBacklogRateFlag(flags)
 	runCount := flags.Int("runs", 1, "timed runs")
 	flags.StringVar(&options.Cluster.Directory, "fixture", "", "keep the prepared nodes in this directory, and reuse them if they are there")

@@ -111,6 +111,7 @@ func newReturnMeasureCommand(global *globalOptions) *cobra.Command {
 		})
 	command.Flags().Int64Var(&linkUpSeconds, "link-up", 0, "when the laptops' links come up, in Unix seconds")
 	command.Flags().Float64Var(&options.EditRate, "edit-rate", 300, "edits a second, if the member is a server")
+	addTrafficFlags(command.Flags(), &options.Traffic)
 	return command
 }
 

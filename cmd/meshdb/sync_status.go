@@ -24,6 +24,9 @@ func addSyncRows(table *terminal.Table, report api.Status) {
 		peer.StateInterrupted: "INTERRUPTED before it was complete; it continues at the next connection",
 		peer.StateOffline:     "not connected",
 	}[status.State])
+	if status.State == peer.StateSyncing && status.LagSeconds > 0 {
+		table.AddRow("Behind by", (time.Duration(status.LagSeconds) * time.Second).String())
+	}
 	if status.Problem != nil {
 		table.AddRow("Cannot sync", status.Problem.Message)
 	}

@@ -43,7 +43,8 @@ func TestSyncMetricsFollowALaptop(t *testing.T) {
 	}
 	waitForSamples(map[string]float64{
 		`sync_state{problem="",state="complete"}`: 1,
-		`sync_links`: 1,
+		`sync_links`:       1,
+		"sync_lag_seconds": 0,
 		`sync_remaining_bytes{direction="sending"}`:   0,
 		`sync_remaining_bytes{direction="receiving"}`: 0,
 		`member_commits_behind{member="laptop"}`:      0,

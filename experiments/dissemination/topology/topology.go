@@ -15,10 +15,13 @@ func ListServerLinks(serverCount int) (links [][2]int) {
 		names = append(names, fmt.Sprintf("node-%d", index))
 	}
 	for from, name := range names {
-		ringOrder, randomOrder := peer.RankServers(name, slices.Delete(slices.Clone(names), from, from+1))
-		randomOrder = slices.DeleteFunc(randomOrder, func(other string) bool { return other == ringOrder[0] })
-		for _, other := range append(randomOrder[:min(len(randomOrder), peer.RandomLinkCount)], ringOrder[0]) {
-			if to := slices.Index(names, other); !slices.Contains(links, [2]int{to, from}) {
+		var dialled []string
+		for _, order := range peer.ListRingOrders(name, slices.Delete(slices.Clone(names), from, from+1)) {
+			if order = slices.DeleteFunc(order, func(other string) bool { return slices.Contains(dialled, other) }); len(order) == 0 {
+				continue
+			}
+			dialled = append(dialled, order[0])
+			if to := slices.Index(names, order[0]); !slices.Contains(links, [2]int{to, from}) {
 				links = append(links, [2]int{from, to})
 			}
 		}

@@ -27,6 +27,7 @@ func (c syncCollector) Collect(metrics chan<- prometheus.Metric) {
 	sendGauge("sync_state", "1, with the state of sync and the code of its problem as labels.", 1,
 		prometheus.Labels{"state": status.State, "problem": cmp.Or(status.Problem, new(peer.SyncProblem)).Code})
 	sendGauge("sync_complete_timestamp_seconds", "When sync was last complete in both directions, or 0.", max(0, status.CompleteAsOf.Unix()), nil)
+	sendGauge("sync_lag_seconds", "How long ago a connected peer announced the oldest commit that this node does not show.", status.LagSeconds, nil)
 	for direction, progress := range map[string]peer.TransferProgress{"sending": status.Sending, "receiving": status.Receiving} {
 		sendGauge("sync_remaining_bytes", "Estimated bytes left of the backlog.", max(0, progress.TotalBytes-progress.DoneBytes),
 			prometheus.Labels{"direction": direction})

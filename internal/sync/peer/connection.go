@@ -55,6 +55,7 @@ type connection struct {
 	referredAddress string
 	// sentReportNumber is the number of the last contact report that was considered for this connection.
 	sentReportNumber                 uint64
+	reportsSentAt                    time.Duration
 	sentRelayStatus, peerRelayStatus replication.RelayStatus
 	// callResults has an entry for each unanswered call of this node.
 	callResults      map[uint64]*replication.CallResult

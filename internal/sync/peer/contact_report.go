@@ -12,7 +12,8 @@ import (
 )
 
 // This file spreads each node's contacts to the others, as a link-state routing protocol does. A report is sent only
-// when a link opens or ends or a lag changes, so an idle cluster sends none.
+// when a link opens or ends or a lag changes, so an idle cluster sends none. Each crosses every link, so their number must not grow
+// with the load, and they yield to the commits of a link that has a backlog.
 
 // reportsKey is the local key of the reports.
 const reportsKey = "peer/reports"
@@ -65,7 +66,7 @@ func (n *Network) receiveReportsLocked(source *connection, reports []replication
 	}
 }
 
-func (n *Network) exchangeReportsLocked() {
+func (n *Network) exchangeReportsLocked(now time.Duration) {
 	n.correctFutureTimesLocked()
 	n.updateOwnReportsLocked()
 	n.updateReachabilityLocked()
@@ -77,21 +78,33 @@ func (n *Network) exchangeReportsLocked() {
 		if c.sentReportNumber == n.reports.lastNumber || c.isOneShot || isLaptop || !link.IsCompared() || !link.IsResponsive() {
 			continue
 		}
-		var batch []replication.ContactReport
-		for _, report := range n.reports.listAfter(c.sentReportNumber) {
-			if len(batch) == maxReportBatchCount {
-				break
-			}
-			if c.sentReportNumber = report.number; report.sourceID != c.id {
-				sent := report.ContactReport
-				sent.AgeSeconds = uint64(max(0, n.getWallTime().Sub(report.getLastContact(n.reachability)).Round(time.Second).Seconds()))
-				batch = append(batch, sent)
-			}
-		}
-		if len(batch) > 0 {
-			link.SendNotice(&replication.ContactReports{Reports: batch})
+		if now >= c.reportsSentAt+backlogReportInterval || !n.isBetweenServersLocked(c.member) || link.GetProgress().IsComplete {
+			c.reportsSentAt = now
+			n.sendReportsLocked(c)
 		}
 	}
+}
+
+func (n *Network) sendReportsLocked(c *connection) {
+	var batch []replication.ContactReport
+	batchSize := 0
+	for _, report := range n.reports.listAfter(c.sentReportNumber) {
+		if batchSize >= maxReportBatchCount {
+			break
+		}
+		if c.sentReportNumber = report.number; report.sourceID != c.id {
+			sent := report.ContactReport
+			sent.AgeSeconds = uint64(max(0, n.getWallTime().Sub(report.getLastContact(n.reachability)).Round(time.Second).Seconds()))
+			batch, batchSize = append(batch, sent), batchSize+1+len(sent.Unreceived)/dotsPerReportSize
+		}
+	}
+	if len(batch) > 0 {
+		c.link.SendNotice(&replication.ContactReports{Reports: batch})
+	}
+}
+
+func (n *Network) isBetweenServersLocked(member string) bool {
+	return n.advertisedAddress != "" && n.enforced.Addresses[member] != ""
 }
 
 func (n *Network) isSmallClusterLocked() bool { return len(n.enforced.Newest) <= maxSmallClusterSize }
@@ -143,9 +156,15 @@ func (n *Network) updateOwnReportLocked(member string, known contact, link *repl
 	}}
 	isOutdated := next.ContactedAt.Sub(previous.ContactedAt).Abs() > sampleInterval
 	if link != nil {
-		next.ContactedAt, next.CommitsBehind = now, uint64(link.GetProgress().Sending.CommitCount)
-		isOutdated = next.CommitsBehind != previous.CommitsBehind && (next.CommitsBehind == 0 || now.Sub(previous.ContactedAt).Abs() > lagReportInterval)
-		if next.Unreceived = nil; link.GetProgress().Receiving.CommitCount > 0 {
+		progress, reportAge := link.GetProgress(), now.Sub(previous.ContactedAt).Abs()
+		isBetweenServers := n.isBetweenServersLocked(member)
+		// Two busy servers are always seconds apart, and what one has announced is on its way by every route.
+		if isBetweenServers && time.Since(n.startedAt) < max(progress.CompleteAsOf, link.GetOpenedAt())+lagReportInterval {
+			progress.Sending.CommitCount = 0
+		}
+		next.ContactedAt, next.CommitsBehind, next.Unreceived = now, uint64(progress.Sending.CommitCount), nil
+		isOutdated = next.CommitsBehind != previous.CommitsBehind && (next.CommitsBehind == 0 || reportAge > lagReportInterval)
+		if progress.Receiving.CommitCount > 0 && !isBetweenServers {
 			next.Unreceived, isOutdated = link.ListUnreceived(), isOutdated || countUnreceived(n.store.GetGraph(), previous.Unreceived) == 0
 		}
 	} else if known.confirmedAt != previous.confirmedAt {

@@ -22,16 +22,16 @@ const (
 	// maxStartupCutCount is the number of cut connections after which a starting node stops waiting for a peer.
 	maxStartupCutCount = 4
 	// maxReportCount lets each of 2,000 members have met 30 others. maxReportBatchCount, at about 70 bytes a report,
-	// bounds what a link carries in one sampleInterval.
+	// bounds what a link carries in one sampleInterval. Every dotsPerReportSize unreceived commits count as another report.
 	maxReportCount      = 1 << 16
 	maxReportBatchCount = 64
+	dotsPerReportSize   = 6
 	// maxSmallClusterSize is the member count up to which laptops get contact reports too. At a few reports a day for
 	// each member, more would not fit an idle laptop's 1 MB a day.
 	maxSmallClusterSize = 64
 
-	// RandomLinkCount is the number of links that a server opens besides the one to its successor on the
-	// ring. With as many inbound, 40 servers are at most 3 hops apart and 640 about 5.
-	RandomLinkCount = 3
+	// RingCount is the number of links that a server opens. With as many inbound, 40 servers are at most 3 hops apart and 640 about 5.
+	RingCount = 4
 )
 
 // Timeouts.
@@ -70,6 +70,8 @@ const (
 	sampleInterval = time.Second
 	// lagReportInterval is the least time between two reports that differ only in a member's lag.
 	lagReportInterval = 20 * time.Second
+	// backlogReportInterval is the time between two batches of reports to a server while the link has a backlog.
+	backlogReportInterval = 10 * time.Second
 	// While a commit waits for more replicas than have confirmed it, the neighbours are asked again at
 	// intervals that double between these bounds.
 	minHolderQueryInterval = 20 * time.Millisecond

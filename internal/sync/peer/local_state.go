@@ -90,7 +90,7 @@ func (n *Network) sampleState() {
 			n.updateSyncStatusLocked()
 			n.sendingRate.addSample(now, n.syncStatus.Sending.DoneBytes)
 			n.receivingRate.addSample(now, n.syncStatus.Receiving.DoneBytes)
-			n.exchangeReportsLocked()
+			n.exchangeReportsLocked(now)
 		})
 	}
 }

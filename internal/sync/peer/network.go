@@ -325,7 +325,7 @@ func (n *Network) setMembershipLocked(members *membership.Roster) {
 }
 
 func (n *Network) enforceMembershipLocked(c *connection) {
-	c.link.SetBetweenServers(n.advertisedAddress != "" && n.enforced.Addresses[c.member] != "" && !c.isPeerScoped())
+	c.link.SetBetweenServers(n.isBetweenServersLocked(c.member) && !c.isPeerScoped())
 	n.enforceScopeLocked(c)
 	// The connection can have been authorized by a newer membership than the watcher has seen.
 	if n.enforced.SettingsGeneration < c.authorizedGeneration {

@@ -74,7 +74,7 @@ func (s *otherServers) IsIsolated() bool {
 	n := s.network
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	return len(n.ringOrder) > 0 && !slices.ContainsFunc(n.listFullPeersLocked(), func(c *connection) bool { return slices.Contains(n.ringOrder, c.member) })
+	return len(n.randomOrder) > 0 && !slices.ContainsFunc(n.listFullPeersLocked(), func(c *connection) bool { return slices.Contains(n.randomOrder, c.member) })
 }
 
 func (s *otherServers) RequestKey(ctx context.Context, envelope []byte) ([]byte, error) {

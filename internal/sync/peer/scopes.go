@@ -94,7 +94,7 @@ func (n *Network) GetScopeStatus() *ScopeStatus {
 	}
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	if status.Name != "" && len(n.ringOrder) < 2 {
+	if status.Name != "" && len(n.randomOrder) < 2 {
 		addLimit("The cluster has fewer than two servers with --advertise. If %s is lost, this node uploads again only after `meshdb repair --peer`.", status.LastDownloadFrom)
 	}
 	if status.SealedCommitCount > 0 {

@@ -39,10 +39,12 @@ const (
 type SyncStatus struct {
 	State string `json:"state"`
 	// CompleteAsOf is the last time of which this node and its peers show all that the others did.
-	CompleteAsOf time.Time        `json:"complete_as_of,omitzero"`
-	Sending      TransferProgress `json:"sending"`
-	Receiving    TransferProgress `json:"receiving"`
-	Problem      *SyncProblem     `json:"problem,omitempty"`
+	CompleteAsOf time.Time `json:"complete_as_of,omitzero"`
+	// LagSeconds is how long ago a connected peer announced the oldest commit that this node does not show.
+	LagSeconds int64            `json:"lag_seconds"`
+	Sending    TransferProgress `json:"sending"`
+	Receiving  TransferProgress `json:"receiving"`
+	Problem    *SyncProblem     `json:"problem,omitempty"`
 }
 
 // TransferProgress is the backlog of one direction.
@@ -109,6 +111,7 @@ func (n *Network) GetSyncStatus() SyncStatus {
 	defer n.mutex.Unlock()
 	n.updateSyncStatusLocked()
 	status := n.syncStatus
+	status.LagSeconds = int64(n.machine.GetLag(time.Since(n.startedAt)).Seconds())
 	if status.State == StateSyncing && status.Problem != nil && status.Problem.Code != ProblemFailed && status.Problem.Code != ProblemUploadOnly {
 		status.Problem = nil
 	}

@@ -223,7 +223,7 @@ func TestServersLinkAndLaptopFallsBack(t *testing.T) {
 	for _, server := range servers {
 		waitUntil(t, "a bounded number of links", func() bool {
 			inbound := func(link Link) bool { return !link.IsOutbound }
-			return len(slices.DeleteFunc(server.network.ListLinks(), inbound)) <= 1+RandomLinkCount
+			return len(slices.DeleteFunc(server.network.ListLinks(), inbound)) <= RingCount
 		})
 	}
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+	"strings"
 	"sync/atomic"
 
 	"meshdb/internal/sync/membership"
@@ -14,8 +15,8 @@ import (
 // errLinkReplaced closes a link that the topology no longer includes.
 var errLinkReplaced = errors.New("the link is no longer needed")
 
-// topology decides whom to dial. A server links to its first reachable successor on a ring of all servers,
-// which keeps every partition connected, and to RandomLinkCount others, which keeps paths short. Servers
+// topology decides whom to dial. A server links to its first reachable successor on each of RingCount rings of all servers.
+// One ring keeps every partition connected, the others keep paths short, and every server has equally many links. Servers
 // that it had to skip are retried, so the links return to the same set when a partition heals.
 type topology struct {
 	peerAddresses []string
@@ -24,27 +25,34 @@ type topology struct {
 	referral       referral
 	fallbackMillis atomic.Int64 // see siteMember
 	valueDemand    valueDemand
-	// ringOrder and randomOrder hold the other advertising members, in this node's order of preference.
-	ringOrder, randomOrder []string
-	dialers                map[string]*dialer // by address
+	// ringOrders and randomOrder hold the other advertising members, in this node's orders of preference.
+	ringOrders  [RingCount][]string
+	randomOrder []string
+	dialers     map[string]*dialer // by address
 	// isAskingServers is set by hasAskedServersLocked, until the Loss ends or grows.
 	isAskingServers bool
 	// isCheckingServers is set until the end of a start for which readiness.NeedsServerCheck holds.
 	isCheckingServers bool
 }
 
-// RankServers returns servers in the two orders in which self prefers them: around the ring from its own
-// position, and in an order that is random for each node and stable as members come and go.
-func RankServers(self string, servers []string) (ringOrder, randomOrder []string) {
-	sortBy := func(getRank func(name string) uint64) []string {
-		return slices.SortedFunc(slices.Values(servers), func(left, right string) int { return cmp.Compare(getRank(left), getRank(right)) })
-	}
-	return sortBy(func(name string) uint64 { return xxhash.Sum64String(name) - xxhash.Sum64String(self) }),
-		sortBy(func(name string) uint64 { return xxhash.Sum64String(self + "/" + name) })
+func sortServers(servers []string, getRank func(name string) uint64) []string {
+	return slices.SortedFunc(slices.Values(servers), func(left, right string) int { return cmp.Compare(getRank(left), getRank(right)) })
 }
 
+// ListRingOrders returns servers in the order around each ring, from the position of self.
+func ListRingOrders(self string, servers []string) (orders [RingCount][]string) {
+	for ringIndex := range orders {
+		getPosition := func(name string) uint64 { return xxhash.Sum64String(strings.Repeat("/", ringIndex) + name) }
+		orders[ringIndex] = sortServers(servers, func(name string) uint64 { return getPosition(name) - getPosition(self) })
+	}
+	return orders
+}
+
+// rankServers sets the orders. randomOrder differs for each node or site, and is stable as members come and go.
 func (t *topology) rankServers(self string, members *membership.Roster) {
-	t.ringOrder, t.randomOrder = RankServers(cmp.Or(t.site, self), members.ListServers(self))
+	servers := members.ListServers(self)
+	t.ringOrders = ListRingOrders(self, servers)
+	t.randomOrder = sortServers(servers, func(name string) uint64 { return xxhash.Sum64String(cmp.Or(t.site, self) + "/" + name) })
 }
 
 // updateDialersLocked starts and stops dialers to match the topology.
@@ -65,8 +73,9 @@ func (n *Network) updateDialersLocked() {
 	}
 	visited := map[string]bool{}
 	if n.advertisedAddress != "" {
-		n.linkServersLocked(n.ringOrder, 1, visited, kept)
-		n.linkServersLocked(n.randomOrder, RandomLinkCount, visited, kept)
+		for _, order := range n.ringOrders {
+			n.linkServersLocked(order, 1, visited, kept)
+		}
 	} else if hasWorkingPeer {
 		n.referral = referral{}
 		n.fallbackMillis.Store(0)

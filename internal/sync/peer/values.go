@@ -109,7 +109,7 @@ func (n *Network) connectValuesLocked(c *connection, received greeting) {
 func (n *Network) getValueStateLocked() string {
 	if n.values.IsReceiving() {
 		return StateSyncing
-	} else if len(n.ringOrder) == 0 || n.store.GetValues().GetUnconfirmed().Count == 0 {
+	} else if len(n.randomOrder) == 0 || n.store.GetValues().GetUnconfirmed().Count == 0 {
 		return ""
 	}
 	if n.hasServerLinkLocked() {

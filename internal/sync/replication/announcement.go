@@ -124,9 +124,18 @@ func (m *Machine) isWideAreaAnnouncementDue() bool {
 	if !m.isDue(m.nextWideAreaAnnouncementAt) || m.isAnnouncementAwaitingApply() {
 		return false
 	}
-	if float64(m.addedCommitCount) >= minLoadedCommitRate*max(m.now-m.wideAreaAnnouncementAt, announcementInterval).Seconds() {
+	if interval := m.getLongRoundDuration(); interval > 0 {
+		m.nextWideAreaAnnouncementAt = m.now + interval
+	} else if m.isCongested() || float64(m.addedCommitCount) >= minLoadedCommitRate*max(m.now-m.wideAreaAnnouncementAt, announcementInterval).Seconds() {
 		m.nextWideAreaAnnouncementAt = m.now + loadedAnnouncementInterval
 	}
+	epochCount := 0
+	for _, link := range m.links {
+		if link.isBetweenServers && link.IsResponsive() {
+			epochCount = max(epochCount, len(link.unannounced))
+		}
+	}
+	updateAverage(&m.activeEpochCount, float64(epochCount))
 	m.addedCommitCount, m.wideAreaAnnouncementAt = 0, m.now
 	return true
 }
@@ -182,6 +191,7 @@ func (l *Link) receiveAnnouncement(announcement *Announcement) error {
 			confirmed.Add(tip.Dot)
 		}
 	}
+	l.announcedSets.addSample()
 	if l.requester.mayOffer = true; len(confirmed) > 0 {
 		l.queueConfirmation(confirmed)
 	}

@@ -53,6 +53,9 @@ func (m *Machine) startApplying(selected []*pendingSegment, isIsolated bool) {
 			m.lastBulkApplyAt, m.lastBulkApplyDuration = m.now, m.now-started.startedAt
 		}
 		m.withdrawSegments(started.segments[started.takenCount:])
+		if areAllLive(started.segments) {
+			updateAverage(&m.liveApplyDuration, min(m.now-started.startedAt, maxRoundDuration))
+		}
 		m.paceApplies(started.startedAt)
 		if taken := started.segments[:started.takenCount]; err != nil {
 			m.failApply(taken, err)

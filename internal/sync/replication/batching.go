@@ -74,7 +74,7 @@ func (m *Machine) scheduleApply() {
 	urgent := m.selectBatch(nil, false)
 	deadline := m.getApplyDeadline(ready, len(urgent))
 	switch {
-	case measureSegments(urgent).itemBytes >= minBulkApplyBytes || m.isDue(deadline):
+	case measureSegments(slices.DeleteFunc(slices.Clone(urgent), (*pendingSegment).isLive)).itemBytes >= minBulkApplyBytes || m.isDue(deadline):
 		m.startApplying(ready, false)
 	case len(urgent) > 0 && m.isPaced(urgent):
 		m.applyDeadline = min(deadline, m.nextLiveApplyAt)

@@ -153,6 +153,7 @@ func (c *comparison) compare(ancestry []causal.Dot) error {
 	for _, own := range m.local.SelectNodes(func(node string) bool { return node == c.link.options.Member && !c.link.options.IsPeerNew }).ListMissing(c.link.peerSet.common) {
 		lost.Add(causal.Dot{Epoch: own.Epoch, Sequence: own.Last})
 	}
+	c.link.announcedSets.addSample()
 	c.link.requester.mayOffer, m.output.HasLinkChanged = true, true
 	c.link.queueConfirmation(nil)
 	c.lostByPeer = listDots(lost)

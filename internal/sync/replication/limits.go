@@ -121,6 +121,32 @@ const (
 	splitInterval = 50 * time.Millisecond
 )
 
+// Live traffic between servers.
+const (
+	// A node is congested from a median response delay of minCongestedDelay. The estimate moves by at least
+	// minResponseDelayStep, up to maxResponseDelay, and expires after that long without a response.
+	minCongestedDelay    = loadedAnnouncementInterval / 2
+	minResponseDelayStep = 5 * time.Millisecond
+	maxResponseDelay     = 10 * time.Second
+	// A congested round lasts until it has minRoundBytesPerEpoch, of which about 200 are overhead among 100 writers.
+	minRoundBytesPerEpoch = 1536
+	maxRoundDuration      = 2 * time.Second
+	// A congested link's window holds what the node receives in congestedWindowDuration, and a request congestedRequestWindowCount of those.
+	congestedWindowDuration     = 150 * time.Millisecond
+	congestedRequestWindowCount = 2
+	maxCongestedRequestCount    = 2
+	// A response on such a link is overdue after queueAllowanceFactor times the median delay.
+	queueAllowanceFactor = 3
+	// maxRelayedLiveEpochCount bounds the epochs of a live segment that is relayed. One of more suits only the node that requested it.
+	maxRelayedLiveEpochCount = 4
+	// maxPingAllowance bounds what congestion adds to unresponsiveTimeout.
+	maxPingAllowance = 5 * time.Second
+	// A link keeps up to maxSetSampleCount samples of the peer's set, each of up to maxSampledEpochCount epochs.
+	minSetSampleInterval = 200 * time.Millisecond
+	maxSetSampleCount    = 256
+	maxSampledEpochCount = 1024
+)
+
 // Timeouts.
 const (
 	// announcementInterval is the least time between announcements. A commit after a quiet spell is announced

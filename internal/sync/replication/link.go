@@ -64,6 +64,7 @@ type Link struct {
 
 	tipDictionary tipDictionary
 	checkpoint    checkpoint
+	announcedSets announcedSets
 	liveness      liveness
 	requester     requester
 	receiver      receiver
@@ -87,6 +88,7 @@ func newLink(m *Machine, options LinkOptions) *Link {
 		peerSet:       peerSet{link: l},
 		tipDictionary: tipDictionary{sentIndexes: map[causal.Epoch]int{}},
 		checkpoint:    checkpoint{link: l, checkpointAt: m.now},
+		announcedSets: announcedSets{link: l, sampleInterval: minSetSampleInterval, lastShownSampleAt: m.now},
 		liveness:      liveness{link: l, lastReceivedAt: m.now, pingInterval: minPingInterval},
 		requester:     requester{link: l},
 		receiver:      receiver{link: l, grantedLimit: initialWindowBytes},
@@ -118,6 +120,9 @@ func (l *Link) SetPeerWaitsForHistory(waitsForHistory bool) { l.peerWaitsForHist
 
 // GetError returns why the link ended, which is nil for a completed one-shot sync.
 func (l *Link) GetError() error { return l.err }
+
+// GetOpenedAt returns the time of Machine.Connect.
+func (l *Link) GetOpenedAt() time.Duration { return l.openedAt }
 
 // GetCounts returns the commits that crossed the link.
 func (l *Link) GetCounts() Counts { return l.counts }

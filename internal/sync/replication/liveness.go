@@ -103,7 +103,7 @@ func (l *liveness) getPingTimeout() time.Duration {
 	if l.hasSlept {
 		return unresponsiveTimeoutAfterSleep + 2*l.link.comparison.roundTrip
 	}
-	return unresponsiveTimeout + 2*l.link.comparison.roundTrip
+	return unresponsiveTimeout + 2*l.link.comparison.roundTrip + min(l.link.getQueueAllowance(), maxPingAllowance)
 }
 
 func (l *liveness) detectFailure() {

@@ -5,10 +5,10 @@
 // Two nodes first compare version vectors (comparison.go). From then on each announces what becomes durable
 // (announcement.go), and requests what a neighbour has announced and no other was asked for (request.go).
 // Large segments spread as a swarm instead, before they are merged (relay.go). A scoped node downloads rows in place of
-// commits (scope_link.go).
+// commits (scope_link.go). Between busy servers, congestion.go sizes the requests, windows, timeouts and intervals.
 //
 // Invariants:
-//   - What is held or requested is causally closed: a request covers all of a neighbour's announced set that was
+//   - What is held or requested is causally closed: a request covers all of a set that a neighbour has announced that was
 //     neither, or an offered segment whose dependencies were. A request thus depends only on older requests, the
 //     oldest can always be applied, and bounded buffers cannot deadlock (apply.go). A request that moves to another
 //     link keeps its position (reassignment.go), and abandoning one abandons those that may depend on it.
@@ -54,6 +54,7 @@ type Machine struct {
 	lastRequestID, lastOrder uint64
 	partialItems             []*partialItem // oldest first
 	applier
+	congestionMonitor
 	reassigner
 	splitter
 	relay

@@ -81,6 +81,9 @@ func (r *requester) expireSlowRate() {
 }
 
 func (r *requester) isOverdue(waitStart time.Duration) bool {
+	if r.link.IsResponsive() {
+		waitStart += r.link.getQueueAllowance()
+	}
 	return r.link.machine.now >= waitStart+ratePeriod+2*r.link.comparison.roundTrip
 }
 

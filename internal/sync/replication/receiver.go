@@ -175,8 +175,10 @@ func (r *receiver) receiveSegment(answered *request, item []byte, digest uint64)
 	if isDictionary, err := answered.receiveDictionary(item, digest); isDictionary {
 		return err
 	}
-	if _, err := answered.addSegment(item, digest); err != nil {
+	if arrived, err := answered.addSegment(item, digest); err != nil {
 		return err
+	} else if answered.isLive() {
+		r.link.machine.observeLiveSegment(arrived)
 	}
 	r.addBufferedBytes(len(item))
 	if r.link.machine.mayDecode = true; len(answered.missing) == 0 {

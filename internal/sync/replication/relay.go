@@ -86,11 +86,15 @@ func (p *peerSet) lacksAll(ranges []causal.Range) bool {
 		!slices.ContainsFunc(ranges, func(held causal.Range) bool { return p.getHeld(held.Epoch) >= held.First })
 }
 
-// relayLogSegment offers a segment that came from a peer's log, unless it is small and the only one of its response.
+// relayLogSegment offers a segment that came from a peer's log, unless it is small and the only one of its response, or
+// is live traffic that the other neighbours are requesting elsewhere.
 func (m *Machine) relayLogSegment(arrived *pendingSegment) {
 	offer := Offer{Digest: arrived.digest, Length: uint64(len(arrived.item)), Rank: m.lastRank + 1, Ranges: arrived.ranges, Dependencies: arrived.dependencies}
 	isLarge := arrived.request.hasLargeSegment || len(arrived.item) > maxSmallResponseBytes || len(arrived.request.missing)+len(arrived.request.segments) > 1
 	arrived.request.hasLargeSegment = isLarge
+	if arrived.request.isLive() && (len(offer.Ranges) > maxRelayedLiveEpochCount || arrived.request.link.isCongested()) {
+		return
+	}
 	if !isLarge || arrived.batch.Segment.IsAbbreviated() || !offer.isWithinLimits() || m.wasRefused(offer.Ranges) || m.hasUnmergedRevocation() ||
 		!slices.ContainsFunc(m.links, func(link *Link) bool { return link.peerSet.lacksAll(offer.Ranges) }) {
 		return

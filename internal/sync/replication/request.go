@@ -74,7 +74,7 @@ func (r *requester) isUsable() bool {
 	return r.link.IsCompared() && r.link.IsResponsive() && !r.link.isFinishSent && !r.link.isFinishRequested && r.link.drain.receiveErr == nil
 }
 
-// requestOffered requests all that link offers, if it offers anything.
+// requestOffered requests all that link offers, or on a congested link the oldest part of it.
 func (m *Machine) requestOffered(link *Link) {
 	if !link.requester.mayOffer || !m.canRequest(link) || m.bufferedBytes+m.waiting.itemBytes >= maxTotalBufferedBytes ||
 		link.isWaitingForBacklog() || !link.requester.isRequestDue() {
@@ -103,7 +103,9 @@ func (m *Machine) requestOffered(link *Link) {
 	case !link.scopeExchange.isActive() && (link.requester.needsSnapshot || link.peerSet.hasUnlistedCommits() || m.local.IsEmpty()):
 		m.startImport(link)
 	default:
-		link.requester.lastRequestAt = m.now
+		if link.requester.lastRequestAt = m.now; link.isCongested() {
+			ranges, link.requester.mayOffer = link.announcedSets.limitRanges(ranges, link.getRequestedCommitCount())
+		}
 		m.addRequest(link, ranges).assign(link)
 	}
 }
@@ -114,6 +116,9 @@ func (m *Machine) requestOffered(link *Link) {
 func (r *requester) isRequestDue() bool {
 	for len(r.unmerged) > 0 && len(r.unmerged[0].segments) == 0 {
 		r.unmerged = r.unmerged[1:]
+	}
+	if r.link.isCongested() && r.link.machine.fetchingBytes == 0 {
+		return len(r.unanswered) < maxCongestedRequestCount
 	}
 	return len(r.unmerged) == 0 || r.link.receiver.hasBeenFast && !r.link.isBetweenServers ||
 		r.link.machine.isDue(r.lastRequestAt+min((r.lastRequestAt-r.unmerged[0].sentAt)/2, maxBatchDelay)) || r.offersUrgentCommits()

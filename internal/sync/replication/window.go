@@ -47,16 +47,16 @@ func (w *window) adjustWindow(sentAtMillis uint64, byteCount int, minTarget time
 }
 
 func (w *window) grantCredit() {
-	freeBytes := maxBufferedBytes - w.link.receiver.bufferedBytes
-	if freeBytes < w.windowBytes {
+	freeBytes, windowBytes := maxBufferedBytes-w.link.receiver.bufferedBytes, max(w.windowBytes, w.link.getMinLiveWindow())
+	if freeBytes < windowBytes {
 		// What fills the buffer can be waiting for the oldest request.
 		if oldest := w.link.requester.findOldestRequest(); oldest != nil && len(oldest.segments) == 0 && oldest.id != 0 {
 			freeBytes = maxBufferedBytes
 		}
 	}
-	if limit := w.link.receiver.receivedBytes + uint64(max(0, min(w.windowBytes, freeBytes))); limit >= w.link.receiver.grantedLimit+uint64(max(w.windowBytes/8, minDataBytes)) {
+	if limit := w.link.receiver.receivedBytes + uint64(max(0, min(windowBytes, freeBytes))); limit >= w.link.receiver.grantedLimit+uint64(max(windowBytes/8, minDataBytes)) {
 		w.link.receiver.grantedLimit = limit
-		w.link.send(&Credit{Limit: limit, WindowBytes: uint64(w.windowBytes), EchoedMillis: w.link.receiver.lastDataMillis})
+		w.link.send(&Credit{Limit: limit, WindowBytes: uint64(windowBytes), EchoedMillis: w.link.receiver.lastDataMillis})
 	}
 }
 

@@ -174,8 +174,8 @@ type Queue struct {
 	busyUntil time.Duration
 }
 
-// add returns when byteCount bytes that enter at now have left. A nil queue delays nothing.
-func (q *Queue) add(now time.Duration, byteCount int) time.Duration {
+// Add returns when byteCount bytes that enter at now have left. A nil queue delays nothing.
+func (q *Queue) Add(now time.Duration, byteCount int) time.Duration {
 	if q == nil {
 		return now
 	}
@@ -200,6 +200,10 @@ type End struct {
 	SentBytes, SentMessageCount int
 	// Rewrite, if set, replaces each message that this side sends.
 	Rewrite func(replication.Message) replication.Message
+	// OnSend, if set, is called with each message that this side sends, and its size.
+	OnSend func(message replication.Message, byteCount int)
+	// Socket, if set, adds packet headers and a send window.
+	Socket *Socket
 
 	node      *Node
 	pathQueue Queue
@@ -262,7 +266,12 @@ func (e *End) send(message replication.Message, isNewRecord bool) {
 	if _, isData := message.(*replication.Data); isNewRecord || isData {
 		byteCount += RecordOverheadBytes
 	}
-	e.SentMessageCount++
+	if e.Socket != nil {
+		byteCount += countHeaderBytes(byteCount, isNewRecord)
+	}
+	if e.SentMessageCount++; e.OnSend != nil {
+		e.OnSend(message, byteCount)
+	}
 	e.transmit(byteCount, func() {
 		machine := e.Peer.node.Machine
 		if decoded, err := replication.DecodeMessage(encoded); err != nil {
@@ -274,20 +283,28 @@ func (e *End) send(message replication.Message, isNewRecord bool) {
 }
 
 func (e *End) transmit(byteCount int, deliver func()) {
-	network := e.node.network
 	e.SentBytes += byteCount
 	arrive := func() {
 		if !e.isCut {
 			e.Peer.node.Step(deliver)
 		}
 	}
+	if e.Socket == nil {
+		e.crossPath(byteCount, arrive)
+	} else {
+		e.writeSocket(byteCount, arrive)
+	}
+}
+
+func (e *End) crossPath(byteCount int, arrive func()) {
+	network := e.node.network
 	e.pathQueue.BytesPerSecond = e.Path.BytesPerSecond
-	sentAt := e.pathQueue.add(e.Uplink.add(network.Now, byteCount), byteCount)
+	sentAt := e.pathQueue.Add(e.Uplink.Add(network.Now, byteCount), byteCount)
 	network.Schedule(sentAt+e.Path.Delay-network.Now, func() {
 		if e.Downlink == nil {
 			arrive()
 		} else {
-			network.Schedule(e.Downlink.add(network.Now, byteCount)-network.Now, arrive)
+			network.Schedule(e.Downlink.Add(network.Now, byteCount)-network.Now, arrive)
 		}
 	})
 }

@@ -38,6 +38,7 @@ type LocalOptions struct {
 	// The first EditingServerCount servers each take EditRate edits a second.
 	EditingServerCount int
 	EditRate           float64
+	Traffic            TrafficOptions
 	// FreezeAfter, unless 0, is when the first server stops answering. It continues after FreezeDuration.
 	FreezeAfter, FreezeDuration time.Duration
 	// ProfileDirectory, if not empty, receives each node's CPU profile and log.
@@ -189,7 +190,9 @@ func (f *localFleet) measureReturn(ctx context.Context, cancel context.CancelCau
 		return linkUp
 	}
 	results, err := runStep(ctx, cancel, f, func(p *Participant) (MemberResult, error) {
-		memberOptions := ReturnOptions{GetLinkUpTime: getLinkUpTime, ReadyDeadline: time.Now().Add(localMemberTimeout), MeasuresStalls: options.FreezeAfter > 0}
+		memberOptions := ReturnOptions{
+			GetLinkUpTime: getLinkUpTime, ReadyDeadline: time.Now().Add(localMemberTimeout), MeasuresStalls: options.FreezeAfter > 0, Traffic: options.Traffic,
+		}
 		if p.ClinicIndex < options.EditingServerCount {
 			memberOptions.EditRate = options.EditRate
 		}

@@ -47,11 +47,17 @@ type MemberResult struct {
 	NoteCount int        `json:"note_count"`
 	Digest    api.Digest `json:"digest"`
 	Cost
+	LinkUp time.Time `json:"link_up,omitzero"`
+	// Referrals has those that the server received.
+	Referrals []Referral     `json:"referrals,omitempty"`
+	Steady    []SteadyResult `json:"steady,omitempty"`
 	// Error is why the member did not finish. Its ShownSeconds, if it has them, are valid.
 	Error string `json:"error,omitempty"`
 	// LateSeconds is how long after link-up the node was ready.
 	LateSeconds float64 `json:"late_seconds,omitempty"`
 }
+
+func (r MemberResult) getShownSeconds() float64 { return slices.Max(r.ShownSeconds) }
 
 // ReturnOptions configures one member's part in a return.
 type ReturnOptions struct {
@@ -62,6 +68,7 @@ type ReturnOptions struct {
 	EditRate float64
 	// MeasuresStalls makes a server poll its status for MemberResult.StallSeconds.
 	MeasuresStalls bool
+	Traffic        TrafficOptions
 }
 
 // MeasureReturn starts the node, connects a laptop at link-up, and returns when the node has the fleet's final state.
@@ -74,9 +81,6 @@ func (p *Participant) MeasureReturn(ctx context.Context, options ReturnOptions) 
 		err = p.measureLaptop(ctx, options, &result)
 	}
 	if err != nil {
-		return result, err
-	}
-	if err := p.passServerStage(ctx, stageComplete, stageStopped); err != nil {
 		return result, err
 	}
 	if result.Cost, err = p.measureCostWhenIdle(ctx, result.Cost); err != nil {
@@ -99,7 +103,7 @@ func (p *Participant) waitForWarmUp(ctx context.Context, options ReturnOptions, 
 		return linkUp, fmt.Errorf("member %s has not written its whole backlog", p.Name)
 	}
 	linkUp = options.GetLinkUpTime()
-	result.LateSeconds = max(0, time.Since(linkUp).Seconds())
+	result.LinkUp, result.LateSeconds = linkUp, max(0, time.Since(linkUp).Seconds())
 	return linkUp, concurrent.Sleep(ctx, time.Until(linkUp)-WarmUpDuration)
 }
 
@@ -119,7 +123,22 @@ func (p *Participant) measureServer(ctx context.Context, options ReturnOptions, 
 	if err != nil {
 		return err
 	}
-	stopEdits := p.startEdits(ctx, options.EditRate, linkUp, result)
+	if options.Traffic.ReferralRate > 0 {
+		stopWatching := p.watchReferrals(ctx, result)
+		defer func() { err = errors.Join(err, stopWatching()) }()
+	}
+	stopReferrals := p.startReferrals(ctx, options.Traffic.ReferralRate/float64(p.Plan.ClinicCount-p.Plan.HomeClinicCount), result)
+	if err = p.measureServerReturn(ctx, options, linkUp, result); err == nil {
+		err = p.runSteadyStages(ctx, options.Traffic, result)
+	}
+	if err := cmp.Or(err, stopReferrals()); err != nil {
+		return err
+	}
+	return p.passServerStage(ctx, stageComplete, stageStopped)
+}
+
+func (p *Participant) measureServerReturn(ctx context.Context, options ReturnOptions, linkUp time.Time, result *MemberResult) (err error) {
+	stopEdits := p.startEdits(ctx, options.EditRate, linkUp, &result.EditCount, &result.Acknowledgement)
 	defer func() { err = errors.Join(err, stopEdits()) }()
 	warm, err := p.measureCostAt(ctx, linkUp.Add(-WarmUpDuration/2))
 	if err != nil {
@@ -154,8 +173,8 @@ func (p *Participant) measureLongestStall(ctx context.Context) (longest time.Dur
 	return longest
 }
 
-// startEdits inserts rate rows a second until stop is called, which adds their figures to result.
-func (p *Participant) startEdits(ctx context.Context, rate float64, linkUp time.Time, result *MemberResult) (stop func() error) {
+// startEdits inserts rate rows a second until stop is called, which adds them to editCount, and summarizes those after measuredFrom.
+func (p *Participant) startEdits(ctx context.Context, rate float64, measuredFrom time.Time, editCount *int, summary *measure.Latency) (stop func() error) {
 	var mutex sync.Mutex
 	var latencies []time.Duration
 	var firstErr error
@@ -164,14 +183,14 @@ func (p *Participant) startEdits(ctx context.Context, rate float64, linkUp time.
 	group.Go(func() {
 		measure.RunOpenLoop(scheduleContext, rate, func(index int, scheduled time.Time) {
 			patient := workload.DrawSkewed(rand.New(rand.NewPCG(uint64(p.ClinicIndex), uint64(index))), 100_000, 0.8)
-			err := client.WriteRow(ctx, p.database, "INSERT INTO desk_notes (patient, note) VALUES (?, ?)", patient, fmt.Sprint("desk entry ", index))
+			err := client.WriteRow(ctx, p.database, insertNoteStatement, patient, fmt.Sprint("desk entry ", index))
 			latency := time.Since(scheduled)
 			mutex.Lock()
 			defer mutex.Unlock()
 			if firstErr = cmp.Or(firstErr, err); err != nil {
 				return
 			}
-			if result.EditCount++; scheduled.After(linkUp) {
+			if *editCount++; scheduled.After(measuredFrom) {
 				latencies = append(latencies, latency)
 			}
 		})
@@ -179,7 +198,7 @@ func (p *Participant) startEdits(ctx context.Context, rate float64, linkUp time.
 	return func() error {
 		cancel()
 		group.Wait()
-		result.Acknowledgement = measure.SummarizeLatency(latencies)
+		*summary = measure.SummarizeLatency(latencies)
 		return firstErr
 	}
 }
@@ -217,7 +236,10 @@ func (p *Participant) measureLaptop(ctx context.Context, options ReturnOptions, 
 			return err
 		})
 	})
-	return p.waitForBacklogs(ctx, linkUp, result)
+	if err := p.waitForBacklogs(ctx, linkUp, result); err != nil {
+		return err
+	}
+	return p.passServerStage(ctx, stageComplete, stageStopped)
 }
 
 // waitForBacklogs sets result.ShownSeconds, and then waits until all servers have. A member's mark is its last commit, so it shows

@@ -89,6 +89,10 @@ type Cost struct {
 	peer.Traffic
 }
 
+func (c Cost) getDuplicatePercent() float64 {
+	return 100 * float64(c.DuplicateCommitsReceived) / float64(max(1, c.CommitsReceived-c.DuplicateCommitsReceived))
+}
+
 // measureCost returns what the node's process has used beyond earlier.
 func (p *Participant) measureCost(ctx context.Context, earlier Cost) (Cost, error) {
 	usage, usageErr := measure.ReadUsage(p.Node.GetProcessID())

@@ -28,6 +28,11 @@ var benchmarkTables = []string{
 	"CREATE TABLE desk_notes (id BIGINT AUTO_INCREMENT PRIMARY KEY, patient INT, note VARCHAR(100), KEY (patient))" + workload.BinaryTableOption,
 }
 
+const (
+	insertMarkStatement = "INSERT INTO return_marks VALUES (?, ?)"
+	insertNoteStatement = "INSERT INTO desk_notes (patient, note) VALUES (?, ?)"
+)
+
 // Plan is what every member knows of the fleet.
 type Plan struct {
 	workload.FleetOptions

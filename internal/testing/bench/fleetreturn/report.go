@@ -21,7 +21,7 @@ type Spread struct {
 	Maximum float64 `json:"max"`
 }
 
-func computeSpread(results []MemberResult, getFigure func(MemberResult) float64) Spread {
+func computeSpread[R any](results []R, getFigure func(R) float64) Spread {
 	var figures []float64
 	for _, result := range results {
 		figures = append(figures, getFigure(result))
@@ -64,6 +64,9 @@ type Report struct {
 	// ClinicSeconds holds for each server the ShownSeconds of its result.
 	ClinicSeconds [][]float64   `json:"clinic_seconds"`
 	Groups        []GroupReport `json:"groups"`
+	// ReferralSeconds is of the referrals that were written before the median server showed every laptop's edits.
+	ReferralSeconds Spread         `json:"referral_seconds"`
+	Steady          []SteadyReport `json:"steady,omitempty"`
 }
 
 // BuildReport summarizes the results of the members that showed the backlogs. Its Verdict names the others.
@@ -95,6 +98,11 @@ func (p *Plan) BuildReport(results []MemberResult, checks []ClinicCheck, rates L
 	report.LiveBoundSeconds = p.computeBound(syncedLaptops, func(clinic int) float64 {
 		return max(1, rates.getBitsPerSecond(clinic)/8-liveRates[clinic])
 	})
+	if len(otherServers) > 0 {
+		shownSeconds := computeSpread(otherServers, MemberResult.getShownSeconds)
+		report.ReferralSeconds = summarizeReferrals(results, otherServers[0].LinkUp, shownSeconds.Median)
+	}
+	report.Steady = buildSteadyReports(results)
 	operationCount := report.OperationCount + editCount
 	report.addGroup("home servers", homeServers, operationCount)
 	report.addGroup("other servers", otherServers, operationCount)
@@ -125,18 +133,16 @@ func (r *Report) addGroup(name string, results []MemberResult, operationCount in
 		return
 	}
 	millions := float64(max(1, operationCount)) / 1e6
-	shownSeconds := computeSpread(results, func(result MemberResult) float64 { return slices.Max(result.ShownSeconds) })
+	shownSeconds := computeSpread(results, MemberResult.getShownSeconds)
 	// A member that failed afterwards has not measured its cost.
 	results = slices.DeleteFunc(results, func(result MemberResult) bool { return result.Error != "" })
 	r.Groups = append(r.Groups, GroupReport{
-		Name:                   name,
-		ShownSeconds:           shownSeconds,
-		AcknowledgementP99:     computeSpread(results, func(result MemberResult) float64 { return result.Acknowledgement.P99 }),
-		LongestAcknowledgement: computeSpread(results, func(result MemberResult) float64 { return result.Acknowledgement.Maximum }),
-		LongestStallSeconds:    computeSpread(results, func(result MemberResult) float64 { return result.StallSeconds }),
-		DuplicatePercent: computeSpread(results, func(result MemberResult) float64 {
-			return 100 * float64(result.DuplicateCommitsReceived) / float64(max(1, result.CommitsReceived-result.DuplicateCommitsReceived))
-		}),
+		Name:                       name,
+		ShownSeconds:               shownSeconds,
+		AcknowledgementP99:         computeSpread(results, func(result MemberResult) float64 { return result.Acknowledgement.P99 }),
+		LongestAcknowledgement:     computeSpread(results, func(result MemberResult) float64 { return result.Acknowledgement.Maximum }),
+		LongestStallSeconds:        computeSpread(results, func(result MemberResult) float64 { return result.StallSeconds }),
+		DuplicatePercent:           computeSpread(results, MemberResult.getDuplicatePercent),
 		CPUSecondsPerMillion:       computeSpread(results, func(result MemberResult) float64 { return result.CPUSeconds / millions }),
 		WrittenMegabytesPerMillion: computeSpread(results, func(result MemberResult) float64 { return result.WrittenMegabytes / millions }),
 		SentMegabytes:              computeSpread(results, func(result MemberResult) float64 { return float64(result.BytesSent) / 1e6 }),
@@ -158,9 +164,12 @@ func (r Report) String() string {
 	}
 	fmt.Fprintf(&text, "\n%d members have equal digests; %d clinics match the oracle in %d rows and %d conflicts, checked in %.0f s\n",
 		r.EqualMemberCount, r.CheckedClinicCount, r.Checked.RowCount, r.Checked.ConflictCount, r.CheckSeconds)
+	if r.ReferralSeconds.Maximum > 0 {
+		fmt.Fprintf(&text, "a referral meanwhile, s: %v\n", r.ReferralSeconds)
+	}
 	for _, group := range r.Groups {
 		fmt.Fprintln(&text, group.Name)
-		addLine := func(label string, figure Spread) { fmt.Fprintf(&text, "  %-36s %v\n", label, figure) }
+		addLine := func(label string, figure Spread) { writeFigure(&text, label, figure) }
 		addLine("shows everything, s", group.ShownSeconds)
 		if group.AcknowledgementP99.Maximum > 0 {
 			addLine("acknowledgement p99, ms", group.AcknowledgementP99)
@@ -175,5 +184,12 @@ func (r Report) String() string {
 		addLine("sent, MB", group.SentMegabytes)
 		addLine("peak memory, MB", group.PeakMegabytes)
 	}
+	for _, stage := range r.Steady {
+		stage.writeText(&text)
+	}
 	return text.String()
+}
+
+func writeFigure(text *strings.Builder, label string, figure Spread) {
+	fmt.Fprintf(text, "  %-36s %v\n", label, figure)
 }

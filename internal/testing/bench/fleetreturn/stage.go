@@ -35,7 +35,7 @@ func (m marks) selectMarked(members []workload.Member) []workload.Member {
 
 func (p *Participant) markStage(ctx context.Context, stage string) error {
 	slog.Info("reached a stage", "stage", stage, "member", p.Name)
-	return client.WriteRow(ctx, p.database, "INSERT INTO return_marks VALUES (?, ?)", stage, p.Name)
+	return client.WriteRow(ctx, p.database, insertMarkStatement, stage, p.Name)
 }
 
 // readMarks adds to shown the marks of stage that the node shows.
