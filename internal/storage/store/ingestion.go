@@ -110,7 +110,7 @@ func (s *Store) PrepareChange(ctx context.Context, base *View, source Source) (*
 // Discard releases the change's view and files.
 func (p *PreparedChange) Discard() {
 	p.ingestion.removeFiles()
-	p.ingestion.job.Base.Release()
+	p.ingestion.job.releaseInputs()
 }
 
 // Adopt moves prepared into the ingestion, which is empty. It returns false if the store has changed since prepared was started.

@@ -109,6 +109,11 @@ func (j *mergeJob) Close() {
 	j.Store.viewMutex.Lock()
 	j.Store.isMerging, j.Store.concurrentGroups = false, nil
 	j.Store.viewMutex.Unlock()
+	j.releaseInputs()
+}
+
+// releaseInputs releases the job's view, spilled indexes and claim.
+func (j *mergeJob) releaseInputs() {
 	j.Base.Release()
 	if j.indexSpill != nil {
 		j.indexSpill.RemoveFiles()

@@ -178,7 +178,7 @@ func (n *Network) DeliverSealedCopies(ctx context.Context, address string) error
 	defer copies.Close()
 	for isLast := false; !isLast && err == nil; {
 		var chunk []byte
-		if chunk, isLast, err = copies.ReadChunk(); err == nil {
+		if chunk, isLast, err = copies.ReadChunk(ctx); err == nil {
 			_, err = n.callPeer(ctx, c, procedureStageCopies, chunk)
 		}
 	}
@@ -200,7 +200,7 @@ func (n *Network) FetchRow(ctx context.Context, database, table, column, value s
 	}
 	var round uint64
 	var isShown bool
-	n.step(func(time.Duration) { round = c.link.RequestDownload() })
+	n.step(func(time.Duration) { round = c.link.RequestRows() })
 	err := n.waitUntil(ctx, func() bool {
 		isShown = c.link.HasDownloaded(round)
 		return isShown || c.isEnded() || c.link.GetScopeFault() != ""

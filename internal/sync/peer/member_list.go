@@ -45,6 +45,10 @@ func (n *Network) ListMembers() ([]Member, error) {
 	n.correctFutureTimesLocked()
 	n.updateReachabilityLocked()
 	links, contacts, reports, reached := n.findWorkingLinksLocked(true), maps.Clone(n.contacts), n.reports.listAfter(0), maps.Clone(n.reachability)
+	isCurrent := map[string]bool{}
+	for name, link := range links {
+		isCurrent[name] = !link.IsWithoutDownloads() && link.GetScopeFault() == "" && !link.IsPeerBehind()
+	}
 	n.mutex.Unlock()
 
 	self, graph := n.identity.GetName(), n.store.GetGraph()
@@ -77,7 +81,7 @@ func (n *Network) ListMembers() ([]Member, error) {
 			}
 			commonCount, _ = countCommon(graph, confirmed)
 		}
-		if member.CommitsBehind = max(0, commitCount-commonCount); member.IsConnected && member.Scope != "" && !links[name].IsWithoutDownloads() && links[name].GetScopeFault() == "" {
+		if member.CommitsBehind = max(0, commitCount-commonCount); member.Scope != "" && isCurrent[name] {
 			member.CommitsBehind = 0 // its base advances only with the changes of its scope
 		}
 	}

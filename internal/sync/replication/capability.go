@@ -10,6 +10,7 @@ var Capabilities = []Capability{
 	// Links between full nodes:
 
 	// Links with a scoped node:
+	CapabilityScopeParts,
 
 	// Others:
 }

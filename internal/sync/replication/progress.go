@@ -116,14 +116,14 @@ func (l *Link) GetProgress() Progress {
 		progress.CompleteAsOf = 0
 	}
 	download := l.machine.findScopeImport(l)
-	if l.GetScopeFault() != "" || l.checkpoint.isDownloading() && l.machine.now >= download.firstDataAt+maxCompleteLag {
+	if l.GetScopeFault() != "" || l.IsPeerBehind() || l.checkpoint.isDownloading() && l.machine.now >= download.firstDataAt+maxCompleteLag {
 		progress.IsComplete = false
 	}
 	if progress.IsComplete {
 		return progress
 	}
 	onlyHere, onlyThere := l.CountDifference()
-	if len(l.checkpoint.awaitedThere) > 0 {
+	if len(l.checkpoint.awaitedThere) > 0 || l.IsPeerBehind() {
 		progress.Sending = Backlog{CommitCount: onlyHere, DoneBytes: l.responder.sentBacklogBytes}
 		for _, queued := range l.responder.responses {
 			followingBytes, isKnown := queued.source.estimateUnreadBytes()

@@ -15,8 +15,12 @@ const (
 	// downloadInterval is the least time between two searches for the changes that a request waits for.
 	downloadInterval = time.Second
 	// confirmationTimeout is how long a download waits for another server to confirm its commits, before they are sealed.
-	confirmationTimeout = 2 * time.Second
+	// While it still sends rows and has a link to another server, it waits for busyConfirmationTimeout.
+	confirmationTimeout, busyConfirmationTimeout = 2 * time.Second, 30 * time.Second
 )
+
+// CapabilityScopeParts lets a download have several parts, and its tables any order.
+const CapabilityScopeParts Capability = "scope-parts"
 
 // scopeSource reads the chunks of a ScopeRequest.
 type scopeSource struct {
@@ -27,19 +31,26 @@ type scopeSource struct {
 	dueAt                                          time.Duration
 	isOpening, isReleased                          bool
 
-	export      ScopeExport
-	awaited     *causal.CommitSet
-	openedAt    time.Duration
-	unreadBytes int64
-	// The rows are the link's bytes from firstByte up to endByte. bytesPerSecond is their rate so far.
-	firstByte, endByte uint64
-	bytesPerSecond     float64
-	// maySeal is set before a read. isSealed belongs to the task that reads.
+	export  ScopeExport
+	awaited *causal.CommitSet
+	// encodedAt is when isEncoding was last true.
+	openedAt, encodedAt time.Duration
+	unreadBytes         int64
+	isEncoding          bool
+	// The rows are the link's bytes from firstByte on, of which readBytes have been read. bytesPerSecond is their rate so far.
+	firstByte, readBytes uint64
+	bytesPerSecond       float64
+	// maySeal is set before a read. isSealed and readBytes belong to the task that reads.
 	maySeal, isSealed bool
 }
 
 func (r *responder) receiveScopeRequest(received *ScopeRequest) error {
 	source := &scopeSource{request: received, minCommitCount: 1}
+	if exchange := &r.link.scopeExchange; received.WaitsForChanges {
+		exchange.behindSince = 0
+	} else if exchange.isServer() {
+		exchange.behindSince = cmp.Or(exchange.behindSince, r.link.machine.now)
+	}
 	if !received.IsFollowUp {
 		source.minCommitCount = r.link.machine.graph.GetPaths().CountCommits()
 	}
@@ -54,16 +65,21 @@ func (s *scopeSource) prepare(link *Link) bool {
 		return false
 	}
 	m, sentBytes := link.machine, link.responder.sentBytes-s.firstByte
-	if !s.maySeal {
+	if s.isEncoding {
+		s.encodedAt = m.now
+	} else if !s.maySeal {
 		s.bytesPerSecond = float64(max(sentBytes, initialWindowBytes)) / max(m.now-s.openedAt, link.comparison.roundTrip, time.Millisecond).Seconds()
-		isSendingRows := link.responder.sentBytes < s.endByte
-		s.maySeal = s.awaited == nil || !isSendingRows && !s.isAwaitingConfirmation(m) || m.isDue(s.openedAt+confirmationTimeout)
+		isSendingRows, isAwaiting, timeout := sentBytes < s.readBytes+uint64(s.unreadBytes), s.awaited != nil && s.isAwaitingConfirmation(m), confirmationTimeout
+		if isSendingRows && isAwaiting {
+			timeout = busyConfirmationTimeout
+		}
+		s.maySeal = s.awaited == nil || !isSendingRows && !isAwaiting || m.isDue(max(s.openedAt, s.encodedAt)+timeout)
 	}
 	if s.maySeal && !s.isSealed {
 		return true
 	}
 	// A chunk that is read cannot be cancelled, so a slow link reads little ahead.
-	return (s.maySeal || s.unreadBytes > 0) && !slices.ContainsFunc(link.responder.responses, func(queued *response) bool {
+	return (s.maySeal || s.isEncoding || s.unreadBytes > 0) && !slices.ContainsFunc(link.responder.responses, func(queued *response) bool {
 		return queued.source == s && uint64(queued.queuedBytes-queued.offset) > link.responder.peerWindowBytes
 	})
 }
@@ -97,7 +113,7 @@ func (s *scopeSource) openExport(link *Link) {
 	m := link.machine
 	options := ScopeExportOptions{
 		Member: link.options.Member, Query: s.request.ScopeQuery, NeedsChanges: s.request.WaitsForChanges,
-		MinCommitCount: s.minCommitCount, Held: link.peerSet.common.ListCommonTips(link.peerSet.common),
+		AcceptsParts: link.HasCapability(CapabilityScopeParts), MinCommitCount: s.minCommitCount, Held: link.peerSet.common.ListCommonTips(link.peerSet.common),
 	}
 	var export ScopeExport
 	var err error
@@ -108,8 +124,10 @@ func (s *scopeSource) openExport(link *Link) {
 		if s.isOpening = false; err != nil {
 			m.Abort(link, fmt.Errorf("reading data for %s: %w", options.Member, err))
 		} else if export != nil {
-			s.export, s.awaited, s.openedAt, s.unreadBytes = export, export.GetAwaitedCommits(), m.now, export.CountUnreadBytes()
-			s.firstByte, s.endByte = link.responder.sentBytes, link.responder.sentBytes+uint64(s.unreadBytes)
+			s.export, s.awaited, s.openedAt, s.firstByte = export, export.GetAwaitedCommits(), m.now, link.responder.sentBytes
+			if s.finishReading(); s.request.WaitsForChanges && !s.isReleased {
+				link.scopeExchange.behindSince = m.now
+			}
 			if s.isReleased {
 				s.release(m)
 			}
@@ -135,11 +153,15 @@ func (s *scopeSource) readItem(ctx context.Context) (item, bool, error) {
 			return item{}, false, err
 		}
 	}
-	chunk, isLast, err := s.export.ReadChunk()
+	chunk, isLast, err := s.export.ReadChunk(ctx)
+	s.readBytes += uint64(len(chunk))
 	return newItem(chunk, 0), isLast, err
 }
 
-func (s *scopeSource) finishReading() { s.unreadBytes = s.export.CountUnreadBytes() }
+func (s *scopeSource) finishReading() {
+	s.isEncoding = s.export.IsEncoding()
+	s.unreadBytes = s.export.CountUnreadBytes()
+}
 
 func (s *scopeSource) estimateUnreadBytes() (int64, bool) { return s.unreadBytes, true }
 

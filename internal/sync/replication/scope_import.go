@@ -5,11 +5,15 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"meshdb/internal/model/causal"
 )
 
 const (
 	// A tail of up to maxAwaitedTailBytes is uploaded before the download, which saves a second one. A larger one crosses beside it.
 	maxAwaitedTailBytes = initialWindowBytes
+	// slowUploadTimeout is how long new rows wait for a larger one, which costs each of their installs the time to read it.
+	slowUploadTimeout = 5 * time.Second
 	// The delay after repeated deferrals doubles between these bounds.
 	minScopeRetryDelay, maxScopeRetryDelay = 250 * time.Millisecond, 16 * time.Second
 )
@@ -23,6 +27,8 @@ type scopeImport struct {
 	round, stagedID uint64
 	waitsForChanges bool
 	startedAt       time.Duration
+	// awaitedTail is the request's After, unless that is small.
+	awaitedTail []causal.Dot
 
 	assembly
 	chunks         [][]byte
@@ -44,10 +50,11 @@ func (m *Machine) startScopeImport(link *Link, waitsForChanges bool) {
 	s := &link.scopeExchange
 	started := &scopeImport{link: link, base: m.scopes.base, round: s.requestedRound, waitsForChanges: waitsForChanges, startedAt: m.now}
 	m.scopes.imports = append(m.scopes.imports, started)
-	isClient, waitsForUpload := s.isClient(), s.hasDownloaded || s.mustUploadFirst
+	isClient, isTailSmall := s.isClient(), false
+	waitsForLargeTail := s.mustUploadFirst || s.hasDownloaded && s.urgentRound <= s.downloadedRound && (!waitsForChanges || !s.isUploadSlow)
 	var query ScopeQuery
 	started.startTask(func(context.Context) (err error) {
-		waitsForUpload = isClient && (waitsForUpload || m.isTailSmall())
+		isTailSmall = isClient && m.isTailSmall()
 		query, err = m.scopes.replica.BuildQuery(link.options.Member)
 		return err
 	}, func() {
@@ -57,12 +64,25 @@ func (m *Machine) startScopeImport(link *Link, waitsForChanges bool) {
 		m.lastRequestID++
 		started.requestID, started.stagedID = m.lastRequestID, query.StagedID
 		request := &ScopeRequest{ID: m.lastRequestID, ScopeQuery: query, WaitsForChanges: waitsForChanges, Resume: link.receiver.getResumePoint(&started.assembly)}
-		if waitsForUpload {
-			request.After = m.listTailDots()
+		if s.isUploadSlow = s.isUploadSlow && !isTailSmall; isTailSmall || isClient && waitsForLargeTail {
+			if request.After = m.listTailDots(); !isTailSmall && !s.mustUploadFirst {
+				started.awaitedTail = request.After
+			}
 			request.IsFollowUp = len(request.After) > 0 && s.hasDownloaded && s.downloadedRound == started.round
 		}
 		link.send(request)
 	})
+}
+
+// isDelayedByUpload reports whether the request waits for a large upload, and should be replaced by one that does not.
+func (i *scopeImport) isDelayedByUpload() bool {
+	s := &i.link.scopeExchange
+	if i.hasData || !slices.ContainsFunc(i.awaitedTail, func(dot causal.Dot) bool { return !i.link.peerSet.holds(dot) }) {
+		return false
+	}
+	isTimedOut := i.waitsForChanges && i.link.machine.isDue(i.startedAt+slowUploadTimeout)
+	s.isUploadSlow = s.isUploadSlow || isTimedOut
+	return isTimedOut || s.urgentRound > i.round
 }
 
 // isTailSmall runs in a task. An unreadable log counts as large, and the upload reports it.
@@ -173,7 +193,7 @@ func (i *scopeImport) recordResult(result ScopeResult) {
 		s.retryDelay = min(max(2*s.retryDelay, minScopeRetryDelay), maxScopeRetryDelay)
 		return
 	}
-	s.retryDelay, m.scopes.installedAt = 0, m.now
+	s.retryDelay, s.mustUploadFirst, m.scopes.installedAt = 0, false, m.now
 	if s.isClient() {
 		s.downloadedHeads = m.scopes.base.Heads
 	}

@@ -2,6 +2,7 @@ package replication
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"maps"
@@ -45,6 +46,8 @@ type scopeExchange struct {
 	ownFault                       string
 	faultlessAt                    time.Duration
 	nextExportAt                   time.Duration
+	// behindSince is when the peer began to lack a download, or zero.
+	behindSince time.Duration
 
 	// These fields are used if this node is scoped.
 	sentBase                          *ScopeBase
@@ -56,6 +59,9 @@ type scopeExchange struct {
 	// A round ends with a download that was requested after its start, and that has roundTail.
 	requestedRound, downloadedRound, finishedRound uint64
 	roundTail                                      []causal.Dot
+	// The download of urgentRound does not wait for a large upload. With isUploadSlow, neither does one outside a round.
+	urgentRound  uint64
+	isUploadSlow bool
 
 	// deferral is the last ScopeResult.Deferral, after which the next import waits until nextImportAt.
 	deferral                 error
@@ -96,18 +102,32 @@ func (l *Link) GetScopeFault() string {
 // IsBaseOutdated reports whether the peer knows that this scoped node once had a newer base.
 func (l *Link) IsBaseOutdated() bool { return l.IsCompared() && l.scopeExchange.isBaseOutdated }
 
-// RequestDownload makes a scoped node download what the peer shows now. It returns the argument of HasDownloaded.
-func (l *Link) RequestDownload() (round uint64) {
-	s := &l.scopeExchange
-	if l.machine.scopes.isScoped {
+// RequestDownload makes a scoped node download what the peer shows now, together with its own tail.
+func (l *Link) RequestDownload() {
+	if s := &l.scopeExchange; l.machine.scopes.isScoped {
 		l.machine.refreshAndScheduleAnnouncement()
 		s.requestedRound, s.roundTail = s.requestedRound+1, l.machine.listTailDots()
 	}
-	return s.requestedRound
 }
 
-// HasDownloaded reports whether the download of RequestDownload is shown.
-func (l *Link) HasDownloaded(round uint64) bool { return l.scopeExchange.finishedRound >= round }
+// RequestRows is RequestDownload without the tail. It returns the argument of HasDownloaded.
+func (l *Link) RequestRows() (round uint64) {
+	s := &l.scopeExchange
+	if s.finishedRound == s.requestedRound {
+		s.roundTail = nil
+	}
+	s.requestedRound++
+	s.urgentRound = s.requestedRound
+	return s.urgentRound
+}
+
+// HasDownloaded reports whether the download of RequestRows is shown.
+func (l *Link) HasDownloaded(round uint64) bool { return l.scopeExchange.downloadedRound >= round }
+
+// IsPeerBehind reports whether a scoped peer has lacked a download for more than maxCompleteLag.
+func (l *Link) IsPeerBehind() bool {
+	return l.scopeExchange.behindSince != 0 && l.machine.now >= l.scopeExchange.behindSince+maxCompleteLag
+}
 
 // listTailDots returns the last commit of each epoch of the tail, as far as Machine.local has it.
 func (m *Machine) listTailDots() (dots []causal.Dot) {
@@ -171,6 +191,10 @@ func (s *scopeExchange) sendBase() {
 }
 
 func (s *scopeExchange) receiveBase(received *ScopeBase) {
+	if m, member := s.link.machine, s.link.options.Member; s.peerBase == nil || s.peerBase.Digest != received.Digest {
+		m.startTask(func(context.Context) { m.scopes.replica.RemoveInstalledTransfer(member, received.Digest) }, func() {})
+		s.behindSince = 0
+	}
 	s.peerBase, s.holdsPeerBase = received, false
 	s.checkPeerBase()
 }

@@ -18,6 +18,7 @@ type ScopeReplica interface {
 	InstallStaged(ctx context.Context, member string) (ScopeResult, error)
 
 	OpenExport(ctx context.Context, options ScopeExportOptions) (ScopeExport, error)
+	RemoveInstalledTransfer(member string, digest causal.Hash)
 }
 
 // ScopeResult describes the end of a transfer that has arrived whole.
@@ -38,16 +39,20 @@ type ScopeExportOptions struct {
 	MinCommitCount uint64
 	// NeedsChanges makes the export nil unless it changes what the member holds.
 	NeedsChanges bool
+	// AcceptsParts means that the member can install a download of several parts.
+	AcceptsParts bool
 }
 
 // ScopeExport yields the chunks of one transfer: the rows, and after Seal the sealed copy. One task at a time uses it.
 type ScopeExport interface {
 	// GetAwaitedCommits returns the commits whose confirmation by another server is worth waiting for before Seal, or nil.
 	GetAwaitedCommits() *causal.CommitSet
+	// IsEncoding reports whether the rows are incomplete. CountUnreadBytes is then an estimate, and Seal and ReadChunk can wait for them.
+	IsEncoding() bool
 	// Seal takes the link's rate, which decides the form of the copy.
 	Seal(ctx context.Context, bytesPerSecond float64) error
 	CountUnreadBytes() int64
-	ReadChunk() (chunk []byte, isLast bool, err error)
+	ReadChunk(ctx context.Context) (chunk []byte, isLast bool, err error)
 	Close()
 }
 

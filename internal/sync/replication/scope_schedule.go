@@ -95,7 +95,7 @@ func (m *Machine) scheduleDownload() {
 	}
 	for _, current := range m.scopes.imports {
 		isOutdated := !current.hasData && (current.base != m.scopes.base || current.waitsForChanges && isRequested)
-		if isOutdated || current.link.options.Member != selected.options.Member || !current.link.scopeExchange.canDownload() {
+		if isOutdated || current.isDelayedByUpload() || current.link.options.Member != selected.options.Member || !current.link.scopeExchange.canDownload() {
 			current.stopReceiving()
 		}
 	}

@@ -10,6 +10,8 @@ import (
 	"math"
 
 	"meshdb/internal/model/causal"
+	"meshdb/internal/storage/disk"
+	"meshdb/internal/storage/store"
 	"meshdb/internal/sync/bundle"
 	"meshdb/internal/sync/scopesync"
 )
@@ -60,11 +62,14 @@ func (r *Replica) WriteBundle(ctx context.Context, header bundle.Header, startBu
 	}
 	err = writer.WriteStream(func(stream io.Writer) error {
 		output := newTransferWriter(stream)
-		if err := output.writeRows(ctx, download); err != nil {
+		if err := output.writeRows(func(rows *transferWriter) error { return download.GetContent().Write(ctx, rows) }); err != nil {
 			return err
 		}
 		// An earlier bundle can have changed the recipient's tail and copies, so this one relies on neither.
-		return r.finishDownload(ctx, output, download, new(query), math.Inf(1))
+		if err := r.writeSeal(ctx, output, download, new(query), math.Inf(1)); err != nil {
+			return err
+		}
+		return output.writeFooter()
 	})
 	if err != nil {
 		return 0, err
@@ -112,7 +117,7 @@ func (r *Replica) ApplyBundle(ctx context.Context, reader *bundle.Reader, report
 	switch report.CommitCount, err = r.applyStream(ctx, reader); {
 	case errors.Is(err, scopesync.ErrAlreadyInstalled):
 		return nil
-	case errors.Is(err, scopesync.ErrStaleDownload) || errors.Is(err, scopesync.ErrUploadFirst) || errors.Is(err, scopesync.ErrNeedsWholeCopy):
+	case errors.Is(err, scopesync.ErrStaleDownload) || errors.Is(err, store.ErrTailRemains) || errors.Is(err, scopesync.ErrNeedsWholeCopy):
 		return fmt.Errorf("%w: %w; apply a bundle from this node on %s, and write a new one there", bundle.ErrOutOfOrder, err, writer.Name)
 	case r.IsScoped() || err != nil && !errors.Is(err, errCopyDeferred):
 		return err
@@ -128,18 +133,18 @@ func (r *Replica) applyStream(ctx context.Context, reader *bundle.Reader) (commi
 		return 0, err
 	}
 	name := fmt.Sprintf("bundle-%016x", id)
-	file, err := r.files.openFile(name)
+	file, err := r.files.OpenFile(name, disk.WriterCommit)
 	if err != nil {
 		return 0, err
 	}
-	defer r.files.removeFiles(name)
-	defer file.close()
+	defer r.files.RemoveFile(name)
+	defer file.Close()
 	if err := reader.CopyStream(file); err != nil {
 		return 0, err
 	}
-	received, err := file.readTransfer(0)
+	received, err := readTransfer(file, 0)
 	if err != nil {
 		return 0, fmt.Errorf("%w: %w", bundle.ErrInvalid, err)
 	}
-	return r.installTransfer(ctx, reader.Writer.GetLeaf().Name, received)
+	return r.installTransfer(ctx, reader.Writer.GetLeaf().Name, received, nil)
 }

@@ -85,7 +85,7 @@ func (f *testFleet) addNode(identity *membership.Identity, clinic int, configure
 }
 
 // joinNode enrols a node through the administrator, and makes its first copy.
-func (f *testFleet) joinNode(name string, clinic int) *testNode {
+func (f *testFleet) joinNode(name string, clinic int, configure ...func(*store.Options)) *testNode {
 	founder, options := f.nodes[0], membership.InviteOptions{Name: name}
 	invitation, err := founder.replica.Members.Invite(options)
 	settings := []commit.Setting{membership.DescribeAddress(name, name), membership.DescribeAddress("server0", "server0")}
@@ -99,7 +99,7 @@ func (f *testFleet) joinNode(name string, clinic int) *testNode {
 		return founder.identity.Admit(accepted, nil), true, err
 	})
 	require.NoError(f.t, err)
-	node := f.addNode(identity, clinic)
+	node := f.addNode(identity, clinic, configure...)
 	node.syncWith(founder, localPath)
 	return node
 }

@@ -13,17 +13,18 @@ import (
 	"meshdb/internal/storage/store"
 	"meshdb/internal/sync/replication"
 	"meshdb/internal/sync/scopesync"
+	"meshdb/internal/sync/transferfile"
 )
 
 // A staged file is the ID of a transfer, and as much of it as has arrived.
 const idBytes = 8
 
-func getStagedName(member string) string { return stagedPrefix + getMemberTag(member) }
+func getStagedName(member string) string { return "staged-" + getMemberTag(member) }
 
 // readID returns zero for a file without one.
-func (f *transferFile) readID() uint64 {
+func readID(staged *transferfile.File) uint64 {
 	var id [idBytes]byte
-	if byteCount, _ := f.file.ReadAt(id[:], 0); byteCount < idBytes {
+	if byteCount, _ := staged.ReadAt(id[:], 0); byteCount < idBytes {
 		return 0
 	}
 	return binary.BigEndian.Uint64(id[:])
@@ -31,13 +32,13 @@ func (f *transferFile) readID() uint64 {
 
 // BuildQuery asks member for a download or, on a full node, for its sealed copies.
 func (r *Replica) BuildQuery(member string) (built replication.ScopeQuery, _ error) {
-	staged, err := r.files.openFile(getStagedName(member))
+	staged, err := r.files.OpenFile(getStagedName(member), disk.WriterCommit)
 	if err != nil {
 		return built, err
 	}
-	defer staged.close()
-	if built.StagedID = staged.readID(); built.StagedID != 0 {
-		built.StagedBytes = uint64(staged.size - idBytes)
+	defer staged.Close()
+	if built.StagedID = readID(staged); built.StagedID != 0 {
+		built.StagedBytes = uint64(staged.GetSize() - idBytes)
 	}
 	if !r.IsScoped() {
 		return built, nil
@@ -54,44 +55,50 @@ func (r *Replica) StageChunk(member string, chunk []byte) (isComplete bool, _ er
 	reader := wire.NewReader(chunk)
 	id, offset, isLast := reader.ReadUint64(), reader.ReadUvarint(), reader.ReadUint8() == 1
 	if offset == 0 {
-		r.files.removeFiles(getStagedName(member))
+		r.staging.stopEarlyInstall()
+		r.files.RemoveFile(getStagedName(member))
 	}
-	staged, err := r.files.openFile(getStagedName(member))
+	staged, err := r.files.OpenFile(getStagedName(member), disk.WriterCommit)
 	if err != nil {
 		return false, err
 	}
-	defer staged.close()
+	defer staged.Close()
 	if offset == 0 {
 		if _, err := staged.Write(binary.BigEndian.AppendUint64(nil, id)); err != nil {
 			return false, err
 		}
 	}
-	if reader.Err() != nil || id != staged.readID() || offset != uint64(staged.size-idBytes) {
+	if reader.Err() != nil || id != readID(staged) || offset != uint64(staged.GetSize()-idBytes) {
 		return false, fmt.Errorf("%w: a chunk at offset %d does not continue the staged transfer", replication.ErrProtocol, offset)
 	}
+	r.staging.fileMutex.Lock()
 	_, err = staged.Write(reader.Remaining())
+	if r.staging.fileMutex.Unlock(); err == nil {
+		r.advanceEarlyInstall(member, id, staged.GetSize(), isLast)
+	}
 	return isLast, err
 }
 
 // InstallStaged installs the complete transfer from member, and removes it unless a retry can succeed.
 func (r *Replica) InstallStaged(ctx context.Context, member string) (result replication.ScopeResult, _ error) {
-	staged, err := r.files.openFile(getStagedName(member))
+	staged, err := r.files.OpenFile(getStagedName(member), disk.WriterCommit)
 	if err != nil {
 		return result, err
 	}
-	result.TransferID = staged.readID()
-	received, err := staged.readTransfer(idBytes)
+	result.TransferID = readID(staged)
+	received, err := readTransfer(staged, idBytes)
 	if err == nil {
-		result.CommitCount, err = r.installTransfer(ctx, member, received)
+		result.CommitCount, err = r.installTransfer(ctx, member, received, r.staging.takeEarlyInstall(ctx, member, result.TransferID))
 	}
-	staged.close()
+	r.staging.stopEarlyInstall()
+	staged.Close()
 	if err == nil && !r.IsScoped() && result.CommitCount == 0 {
 		err = errNoMissingCommit
 	}
 	if !errors.Is(err, errCopyDeferred) && !errors.Is(err, disk.ErrFull) && ctx.Err() == nil || err == nil {
-		r.files.removeFiles(getStagedName(member))
+		r.files.RemoveFile(getStagedName(member))
 	}
-	for _, temporary := range []error{errCopyDeferred, errDamagedTransfer, scopesync.ErrStaleDownload, scopesync.ErrUploadFirst, scopesync.ErrNeedsWholeCopy} {
+	for _, temporary := range []error{errCopyDeferred, errDamagedTransfer, scopesync.ErrStaleDownload, store.ErrTailRemains, scopesync.ErrNeedsWholeCopy} {
 		if errors.Is(err, temporary) {
 			result.Deferral, err = err, nil
 		}
@@ -100,7 +107,11 @@ func (r *Replica) InstallStaged(ctx context.Context, member string) (result repl
 }
 
 // installTransfer installs a download on a scoped node, or applies sealed copies on a full one. It returns the number of added commits.
-func (r *Replica) installTransfer(ctx context.Context, member string, received *transfer) (commitCount int64, err error) {
+// It discards prepared, which can be nil.
+func (r *Replica) installTransfer(ctx context.Context, member string, received *transfer, prepared *scopesync.PreparedInstall) (commitCount int64, err error) {
+	if prepared != nil {
+		defer prepared.Discard()
+	}
 	if !r.IsScoped() {
 		graph := r.Store.GetGraph()
 		before := graph.SelectAll()
@@ -119,7 +130,7 @@ func (r *Replica) installTransfer(ctx context.Context, member string, received *
 	knownCount := int64(r.GetScopeBase().CommitCount)
 	var coveredCount int64
 	_, err = scopesync.Install(ctx, r.Store, bufio.NewReaderSize(received.rows, chunkBytes), scopesync.InstallOptions{
-		Definitions: definitions, DelaysCommits: true,
+		Definitions: definitions, DelaysCommits: true, Prepared: prepared,
 		PrepareLocalValues: func(before *store.View, covered []causal.Range) (values map[string][]byte, err error) {
 			coveredCount = causal.CountCommits(covered)
 			next, values, err = r.prepareReceipt(before, member, received)

@@ -23,6 +23,7 @@ import (
 	"meshdb/internal/sync/replication"
 	"meshdb/internal/sync/scopesync"
 	"meshdb/internal/sync/statesync"
+	"meshdb/internal/sync/transferfile"
 )
 
 // Options has the parts of a node that a Replica uses.
@@ -49,9 +50,10 @@ type Servers interface {
 type Replica struct {
 	Options
 	exporter   *scopesync.Exporter
-	files      transferFiles
+	files      transferfile.Directory
 	settings   settingsCache
 	sealer     sealer
+	staging    staging
 	fetchMutex sync.Mutex
 
 	// installMutex makes the base of a scoped node and its receipt appear to change together.
@@ -67,14 +69,17 @@ func OpenReplica(options Options) (*Replica, error) {
 	if err := localstate.Load(options.Store, receiptKey, stored); err != nil {
 		return nil, err
 	}
-	r := &Replica{Options: options, files: transferFiles{options.Store}}
+	r := &Replica{Options: options, files: transferfile.Directory{Store: options.Store}}
 	r.receipt.Store(stored)
 	r.exporter = scopesync.OpenExporter(options.Store, options.Authority.GetScopeDefinitions)
 	return r, nil
 }
 
 // Close releases the replica.
-func (r *Replica) Close() { r.exporter.Close() }
+func (r *Replica) Close() {
+	r.staging.stopEarlyInstall()
+	r.exporter.Close()
+}
 
 // IsScoped reports whether this node is scoped.
 func (r *Replica) IsScoped() bool { return r.Members.GetIdentity().IsScoped() }

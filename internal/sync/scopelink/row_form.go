@@ -23,17 +23,22 @@ import (
 // maxCommitFormSeconds is how long the link may take for the commit form, which keeps the history.
 const maxCommitFormSeconds = 5
 
-func (p *sealPlan) exportRowForm(download *scopesync.Download) (snapshot.Exporter, error) {
-	return statesync.ExportView(download.GetView(), snapshot.Request{Base: p.required, OmitsCommits: true, IsRowOmitted: download.HasWholeRecord})
+func (p *sealPlan) exportRowForm(ctx context.Context, download *scopesync.Download) (snapshot.Exporter, error) {
+	hasWholeRecord, err := download.FindWholeRecords(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return statesync.ExportView(download.GetView(), snapshot.Request{Base: p.required, OmitsCommits: true, IsRowOmitted: hasWholeRecord})
 }
 
-// prefersRowForm reports whether the commit form is slow, above a quarter of rowsBytes, and a third larger than the row form.
-func (p *sealPlan) prefersRowForm(ctx context.Context, download *scopesync.Download, rowsBytes int64, bytesPerSecond float64) bool {
+// prefersRowForm reports whether the commit form is slow, above a quarter of the download, and a third larger than the row form.
+func (p *sealPlan) prefersRowForm(ctx context.Context, download *scopesync.Download, bytesPerSecond float64) bool {
+	rowsBytes, _ := download.GetContent().Measure()
 	commitBytes := p.measureCommits(download.GetView(), math.MaxInt64)
 	if float64(commitBytes) <= maxCommitFormSeconds*bytesPerSecond || commitBytes <= max(rowsBytes/4, maxPromptCopyBytes) {
 		return false
 	}
-	exporter, err := p.exportRowForm(download)
+	exporter, err := p.exportRowForm(ctx, download)
 	if err != nil {
 		return false
 	}

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/ed25519"
+	"crypto/sha256"
 	"io"
 	"slices"
 	"sync"
@@ -171,7 +172,7 @@ func (p *sealPlan) measureCommits(view *store.View, maxBytes int64) (byteCount i
 func (r *Replica) writeSeal(ctx context.Context, output *transferWriter, download *scopesync.Download, q *query, bytesPerSecond float64) error {
 	view := download.GetView()
 	plan, err := r.planSeal(view, q)
-	if err == nil && plan.prefersRowForm(ctx, download, output.rowsBytes, bytesPerSecond) {
+	if err == nil && (!download.GetContent().HasParts() || r.canSealParts()) && plan.prefersRowForm(ctx, download, bytesPerSecond) {
 		plan.IsRowForm, plan.TailRanges = true, nil
 	}
 	if err == nil && plan.PublicKey != "" && q.envelopeGeneration != plan.Generation {
@@ -187,7 +188,11 @@ func (r *Replica) writeSeal(ctx context.Context, output *transferWriter, downloa
 	return writeSection(output.Writer, func(section io.Writer) error {
 		header := bundle.Header{IsSnapshot: plan.IsRowForm, Vector: view.SelectCommits().ListMissingTips(plan.required)}
 		if plan.IsRowForm {
-			header.DownloadDigest = output.rowsDigest
+			digest := sha256.New()
+			if err := download.GetContent().Write(ctx, digest); err != nil {
+				return err
+			}
+			header.DownloadDigest = digest.Sum(nil)
 		}
 		writer, err := bundle.NewWriter(section, r.Members.GetIdentity(), []age.Recipient{plan.key.identity.Recipient()}, header)
 		switch {
@@ -195,7 +200,7 @@ func (r *Replica) writeSeal(ctx context.Context, output *transferWriter, downloa
 			return err
 		case plan.IsRowForm:
 			var exporter snapshot.Exporter
-			if exporter, err = plan.exportRowForm(download); err == nil {
+			if exporter, err = plan.exportRowForm(ctx, download); err == nil {
 				err = writer.WriteSnapshot(ctx, exporter)
 			}
 		case len(plan.sentRanges) > 0:

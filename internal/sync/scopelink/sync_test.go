@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/rand"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -11,12 +12,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"meshdb/internal/model/causal"
 	"meshdb/internal/model/commit"
 	"meshdb/internal/model/scope"
 	"meshdb/internal/model/value"
+	"meshdb/internal/storage/disk"
 	"meshdb/internal/storage/store"
 	"meshdb/internal/storage/store/storetest"
 	"meshdb/internal/sync/membership"
@@ -119,14 +122,22 @@ func TestDamagedStagedDownloadIsRequestedAgain(t *testing.T) {
 	first := laptop.connect(servers[0], replicationtest.Path{BytesPerSecond: 32_000}, true)
 	require.True(t, fleet.RunUntil(time.Hour, func() bool { return first.Peer.SentBytes > 3*chunkBytes }))
 	first.Cut()
-	staged, err := laptop.replica.files.openFile(getStagedName("server0"))
+	staged, err := laptop.replica.files.OpenFile(getStagedName("server0"), disk.WriterCommit)
 	require.NoError(t, err)
-	require.Greater(t, staged.size, int64(chunkBytes))
-	_, err = staged.file.WriteAt(make([]byte, 100), 1000)
-	require.NoError(t, err)
-	staged.close()
+	require.Greater(t, staged.GetSize(), int64(chunkBytes))
+	staged.Close()
+	damageTransferFile(laptop, staged.Name)
 	laptop.syncWith(servers[0], localPath)
 	laptop.requireScopeOf(servers[0])
+}
+
+// damageTransferFile overwrites 100 bytes at offset 1,000.
+func damageTransferFile(node *testNode, name string) {
+	options := node.GetOptions()
+	file, err := options.FileSystem.OpenReadWrite(options.FileSystem.PathJoin(options.Directory, "scope-transfers", name), vfs.WriteCategoryUnspecified)
+	require.NoError(node.fleet.t, err)
+	_, err = file.WriteAt(make([]byte, 100), 1000)
+	require.NoError(node.fleet.t, errors.Join(err, file.Close()))
 }
 
 func TestServerRefusesAScopedNodesRequestsForCommits(t *testing.T) {

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"meshdb/internal/sync/scopesync"
 	"meshdb/internal/sync/scopesync/scopetest"
 )
 
@@ -88,14 +87,12 @@ func TestInsertOverEditOfEvictedRowIsRefused(t *testing.T) {
 	require.ErrorContains(t, err, "a row outside the scope has taken")
 }
 
-func TestDownloadDoesNotEvictRowThatTailHasMoved(t *testing.T) {
+func TestEvictedRowThatTailHasMovedReturnsWithTheUpload(t *testing.T) {
 	server, laptop := newClinic(t)
 	laptop.Run("INSERT INTO patients VALUES (3, 1, NULL, 'Cem');\nUPDATE visits SET patient = 3")
 	server.Run("UPDATE patients SET clinic = 2")
-	download, err := server.Export(laptop.NewRequest())
-	require.NoError(t, err)
-	_, err = laptop.Install(download)
-	require.ErrorIs(t, err, scopesync.ErrUploadFirst)
+	laptop.Download(server)
+	assert.Equal(t, []string{"Cem"}, laptop.Run(listNotes))
 	laptop.Sync(server)
 	assert.Equal(t, []string{"Cem", "cough"}, laptop.Run(listNotes))
 }

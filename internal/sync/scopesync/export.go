@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
+	"math"
 	"slices"
 	"sync/atomic"
 
@@ -15,6 +15,7 @@ import (
 	"meshdb/internal/storage/scoping"
 	"meshdb/internal/storage/store"
 	"meshdb/internal/sync/snapshot"
+	"meshdb/internal/sync/transferfile"
 )
 
 // ErrBaseMissing reports a request whose base has a commit that the exporting node lacks, or cannot prove to have.
@@ -22,28 +23,34 @@ var ErrBaseMissing = errors.New("this node lacks commits that the scoped node al
 
 // Exporter makes the downloads of one store. It is safe for concurrent use.
 type Exporter struct {
-	heldNodes heldNodes
-	store     *store.Store
-	indexer   *scoping.Indexer // nil on a scoped node
-	shared    sharedDeltas
-	claims    atomic.Pointer[autoincrement.ClaimList]
+	heldNodes      heldNodes
+	store          *store.Store
+	getDefinitions func() (*scope.Definitions, error)
+	indexer        *scoping.Indexer // nil on a scoped node
+	claims         atomic.Pointer[autoincrement.ClaimList]
+	tables         atomic.Pointer[tableDigest]
+
+	directory transferfile.Directory
+	limits    partLimits
+	cache     partCache
 }
 
 // OpenExporter returns the only exporter of source, which must be closed before that. From then on, its deletions record their owners.
 func OpenExporter(source *store.Store, getDefinitions func() (*scope.Definitions, error)) *Exporter {
 	scoping.RecordOwners(source, getDefinitions)
-	if source.GetOptions().IsScoped {
-		return &Exporter{store: source}
+	e := &Exporter{store: source, getDefinitions: getDefinitions, directory: transferfile.Directory{Store: source}, limits: newPartLimits(source)}
+	if e.directory.RemoveFiles(partPrefix); !source.GetOptions().IsScoped {
+		e.indexer = scoping.OpenIndexer(source, getDefinitions)
 	}
-	return &Exporter{store: source, indexer: scoping.OpenIndexer(source, getDefinitions)}
+	return e
 }
 
-// Close ends the exporter's background work.
+// Close ends the exporter's background work. Each Download and Content must be closed.
 func (e *Exporter) Close() {
-	e.shared.removeDeltas(func(*sharedDelta) bool { return true })
 	if e.indexer != nil {
 		e.indexer.Close()
 	}
+	e.cache.removeParts(func(*sharedPart) bool { return true })
 }
 
 // SettingSelector returns all settings of view that the scoped node may hold.
@@ -51,20 +58,12 @@ type SettingSelector = func(view *store.View) ([]snapshot.Setting, error)
 
 // Download is the answer to one request. It holds a view until it is closed.
 type Download struct {
-	view   *store.View
-	header header
-	// keys has the records to send or evict, in order.
-	keys []scoping.Change
-	// keptHashes, unless nil, has for each of keys the hashes of the omitted records just before it.
-	keptHashes [][]byte
-	// newSelector returns the source of those records for one goroutine.
-	newSelector func() recordSelector
-	// known is the part of the base that the receiver's graph has after the install.
-	known *causal.CommitSet
+	recordSource
+	header  header
+	content Content
 	// coversTail is true if known has a commit of the receiver's tail.
 	coversTail      bool
 	hasNewTakenKeys bool
-	shared          *sharedDelta // nil unless other downloads can have the same keys
 }
 
 // Export returns the download of the named scope for request. That of a scoped store is a whole copy of its base.
@@ -73,63 +72,47 @@ func (e *Exporter) Export(ctx context.Context, scopeName string, request Request
 	if e.indexer != nil {
 		d, err = e.startFromIndex(ctx, scopeName, request)
 	} else {
-		d, err = startFromBase(e.store, scopeName, request)
+		d, err = e.startFromBase(scopeName, request)
 	}
 	if err != nil {
 		return nil, cmp.Or(checkReads(), err)
 	}
-	d.header.previousCursor, d.header.previousDigest, d.header.changeCount = request.Base.Cursor, request.Base.Digest, uint64(len(d.keys))
+	d.header.previousCursor, d.header.previousDigest = request.Base.Cursor, request.Base.Digest
 	d.header.manifest, d.header.names = &snapshot.Manifest{Clock: d.view.GetClock()}, nodeNames{}
-	if err := errors.Join(e.addTakenKeys(d, request), d.addEpochs(request), d.addSchema(request), d.addSettings(request, selectSettings), checkReads()); err != nil {
+	err = errors.Join(e.addTakenKeys(d, request), d.addEpochs(request), d.addSchema(request), d.addSettings(request, selectSettings), checkReads())
+	for _, used := range d.content.parts {
+		if used.tableOrder != nil && request.AcceptsParts {
+			d.content.tableOrder = used.tableOrder
+		}
+		if err == nil && used.encoder.estimatedKeyCount < e.limits.minSharedKeyCount {
+			_, err = used.waitForFrames(ctx, math.MaxInt)
+		}
+	}
+	if err != nil {
 		d.Close()
 		return nil, err
 	}
+	d.header.hasParts, d.header.hasAnyTableOrder = d.content.HasParts(), d.content.tableOrder != nil
+	d.content.header = d.header.encode()
 	return d, nil
 }
 
-func (e *Exporter) startFromIndex(ctx context.Context, scopeName string, request Request) (*Download, error) {
-	graph := e.store.GetGraph()
-	for _, head := range request.Base.Heads {
-		if !graph.Covers(head) {
-			return nil, fmt.Errorf("%w, such as %s", ErrBaseMissing, head)
-		}
+// encodeKeys adds a new part to d, unless keys is empty. It closes keys.
+func (e *Exporter) encodeKeys(d *Download, keys *keyList) error {
+	if keys.listedCount == 0 {
+		keys.close()
+		return nil
 	}
-	held := graph.Expand(slices.Concat(request.Base.Vector, request.TailTips))
-	delta, shared, err := e.selectDelta(ctx, scopeName, request, held)
-	if err != nil {
-		return nil, err
+	started, err := e.startPart(d.recordSource, keys)
+	if err == nil {
+		d.addPart(started)
 	}
-	d := &Download{view: delta.View, keys: delta.Changes, shared: shared, newSelector: func() recordSelector { return newMemberSelector(delta.Membership) }}
-	if shared == nil {
-		d.keys = slices.DeleteFunc(d.keys, func(change scoping.Change) bool {
-			isOmitted := isComputedBy(held, change)
-			if isOmitted {
-				d.header.omittedChecksum += change.Fingerprint
-			}
-			return isOmitted
-		})
-	}
-	// The graph of a scoped node keeps the nodes that it has, whatever they write later.
-	isHeld := map[string]bool{request.Member: true}
-	for _, tip := range slices.Concat(request.Base.Vector, request.TailTips) {
-		isHeld[d.view.GetNodeName(tip)] = true
-	}
-	e.heldNodes.unite(scopeName, isHeld)
-	base := store.ScopeState{Name: scopeName, Cursor: delta.Cursor, Heads: d.view.GetHeads(), CommitCount: d.view.GetCommitCount(), Digest: d.view.GetCommitSet()}
-	isScopeNode := delta.ListScopeNodes()
-	for path := range d.view.GetPaths().IterateTips() {
-		if isHeld[path.Last.Node] || isScopeNode[path.Last.Node] {
-			base.Vector, base.VectorHashes = append(base.Vector, path.Last.GetTip()), append(base.VectorHashes, path.Last.Hash)
-		}
-	}
-	d.header.base, d.header.isWhole, d.header.earlierCursors, d.known = base, delta.IsWhole, delta.Earlier, graph.Expand(base.Vector)
-	if delta.IsWhole && request.CanRetry && !request.NeedsWholeCopy && request.Base.Name == scopeName {
-		if err := d.omitKnownRecords(ctx, delta.Membership, request); err != nil {
-			d.Close()
-			return nil, err
-		}
-	}
-	return d, nil
+	return err
+}
+
+// addPart takes over a reference to added.
+func (d *Download) addPart(added *part) {
+	d.content.parts, d.header.changeCount = append(d.content.parts, added), d.header.changeCount+uint64(added.encoder.estimatedKeyCount)
 }
 
 func (e *Exporter) addTakenKeys(d *Download, request Request) (err error) {
@@ -198,16 +181,8 @@ func (d *Download) addSettings(request Request, selectSettings SettingSelector) 
 	return err
 }
 
-// addNodeName adds the node of dot to names, unless the receiver's graph has it. A branch's commit has none.
-func (d *Download) addNodeName(names nodeNames, dot causal.Dot) {
-	named, isAdded := names[dot.Epoch]
-	if !isAdded && !d.known.Covers(dot) {
-		named.node = d.view.GetNodeName(dot)
-	}
-	if named.node != "" && dot.Sequence > named.last {
-		names[dot.Epoch] = namedEpoch{named.node, dot.Sequence}
-	}
-}
+// GetContent returns the download's bytes, which are valid until it is closed.
+func (d *Download) GetContent() *Content { return &d.content }
 
 // GetView returns the view that was exported. On a full node, its commits are the download's base.
 func (d *Download) GetView() *store.View { return d.view }
@@ -223,18 +198,13 @@ func (d *Download) IsWhole() bool { return d.header.isWhole }
 
 // HasChanges is false if the install would change only the receiver's base: no record, schema commit, setting, taken key or commit of its tail.
 func (d *Download) HasChanges() bool {
-	return d.header.isWhole || d.coversTail || d.hasNewTakenKeys || len(d.keys)+len(d.header.manifest.Schema)+len(d.header.replacedBuckets) > 0
+	return d.header.isWhole || d.coversTail || d.hasNewTakenKeys || len(d.content.parts)+len(d.header.manifest.Schema)+len(d.header.replacedBuckets) > 0
 }
 
-// Close releases the view. Closing again does nothing.
+// Close releases the view and the content. Closing again does nothing.
 func (d *Download) Close() {
-	if d.view != nil {
+	if d.content.Close(); d.view != nil {
 		d.view.Release()
 		d.view = nil
 	}
-}
-
-// isComputedBy reports whether a node with the commits in held has the changed record already.
-func isComputedBy(held causal.Coverer, change scoping.Change) bool {
-	return len(change.Writers) > 0 && !slices.ContainsFunc(change.Writers, func(writer causal.Dot) bool { return !held.Covers(writer) })
 }

@@ -13,12 +13,11 @@ import (
 	"meshdb/internal/storage/derive"
 	"meshdb/internal/storage/kv"
 	"meshdb/internal/storage/scoping"
-	"meshdb/internal/storage/store"
 )
 
 // startFromBase starts the download from one scoped node to another.
-func startFromBase(source *store.Store, scopeName string, request Request) (_ *Download, err error) {
-	view := source.AcquireView()
+func (e *Exporter) startFromBase(scopeName string, request Request) (*Download, error) {
+	view := e.store.AcquireView()
 	defer view.Release()
 	base := view.GetScope()
 	if base == nil || base.Name != scopeName {
@@ -30,17 +29,21 @@ func startFromBase(source *store.Store, scopeName string, request Request) (_ *D
 	selectRecord := func(table commit.TableID, key, stored []byte) (*merge.Record, error) {
 		return undoTail(state, tail, table, key, stored)
 	}
-	d := &Download{header: header{base: *base, isWhole: true}, known: view.SelectBase(), newSelector: func() recordSelector { return selectRecord }}
+	d := &Download{header: header{base: *base, isWhole: true}, recordSource: recordSource{view: view, known: view.SelectBase(), newSelector: func() recordSelector { return selectRecord }}}
+	var keys keyRange
 	for _, table := range derive.ListReplicatedTables(view.GetCatalog()) {
 		err := state.ScanPrefix(kv.GetRowSpace(table.ID), nil, func(key, _ []byte) error {
-			d.keys = append(d.keys, scoping.Change{RowID: derive.RowID{Table: table.ID, Key: string(key)}})
+			keys.changes = append(keys.changes, scoping.Change{RowID: derive.RowID{Table: table.ID, Key: string(key)}})
 			return nil
 		})
 		if err != nil {
 			return nil, err
 		}
 	}
-	d.view = view.Retain()
+	if err := e.encodeKeys(d, newKeyList(keys)); err != nil {
+		return nil, err
+	}
+	view.Retain()
 	return d, nil
 }
 

@@ -1,7 +1,7 @@
 package scopesync
 
 import (
-	"context"
+	"cmp"
 	"encoding/binary"
 	"slices"
 
@@ -15,23 +15,42 @@ func appendKeptHash(buffer []byte, fingerprint uint64) []byte {
 	return binary.BigEndian.AppendUint16(buffer, uint16(fingerprint))
 }
 
-// omitKnownRecords moves records from keys to keptHashes.
-func (d *Download) omitKnownRecords(ctx context.Context, membership *scoping.Membership, request Request) error {
-	fingerprints, err := membership.PredictKnownRecords(ctx, d.keys, slices.Concat(request.Base.Vector, request.Base.Heads, request.TailTips, request.outsideCommits))
-	if err != nil {
-		return err
+func (c *partChoice) canOmitKnownRecords() bool {
+	return c.request.CanRetry && !c.request.NeedsWholeCopy && c.request.Base.Name == c.scopeName
+}
+
+func (c *partChoice) predictKnownRecords(held []scoping.Change) ([]uint64, error) {
+	request := &c.request
+	return c.delta.PredictKnownRecords(c.ctx, held, slices.Concat(request.Base.Vector, request.Base.Heads, request.TailTips, request.outsideCommits))
+}
+
+// selectUnknownRecords returns about those of sample, which is of a whole copy, that omitKnownRecords would send.
+func (c *partChoice) selectUnknownRecords(sample []scoping.Change) (unknown []scoping.Change, _ error) {
+	sample = slices.SortedStableFunc(slices.Values(sample), func(left, right scoping.Change) int { return cmp.Compare(left.Table, right.Table) })
+	fingerprints, err := c.predictKnownRecords(sample)
+	for index, fingerprint := range fingerprints {
+		if fingerprint == 0 {
+			unknown = append(unknown, sample[index])
+		}
 	}
-	held := d.keys
-	d.keys, d.shared = nil, nil
+	return unknown, err
+}
+
+// omitKnownRecords returns the keys to send of held, which is the whole scope.
+func (c *partChoice) omitKnownRecords(held []scoping.Change) (keys keyRange, _ error) {
+	fingerprints, err := c.predictKnownRecords(held)
+	if err != nil {
+		return keys, err
+	}
 	var hashes []byte
 	for index, change := range held {
 		// Hashes precede a record of their table, whose key bounds the frame.
 		if fingerprints[index] == 0 || index+1 == len(held) || held[index+1].Table != change.Table {
-			d.keys, d.keptHashes, hashes = append(d.keys, change), append(d.keptHashes, hashes), nil
+			keys.changes, keys.keptHashes, hashes = append(keys.changes, change), append(keys.keptHashes, hashes), nil
 		} else {
 			hashes = appendKeptHash(hashes, fingerprints[index])
-			d.header.omittedChecksum += fingerprints[index]
+			c.download.header.omittedChecksum += fingerprints[index]
 		}
 	}
-	return nil
+	return keys, nil
 }

@@ -21,26 +21,34 @@ import (
 	"meshdb/internal/sync/snapshot"
 )
 
-// A download is a header, frames of records in table and key order, and an empty frame:
+// A download is a header, frames of records by table and first key, and an empty frame:
 //
 //	frame = length (4 bytes), payload, CRC-32C of this and all earlier payloads (4 bytes)
-const formatVersion = 1
+const (
+	// formatVersion has one part, whose tables are ordered by ID.
+	formatVersion = 1
+	// formatVersionWithParts starts each frame of records with the ordinal of its part, which is below maxPartCount.
+	formatVersionWithParts = 2
+	maxPartCount           = 32
+	frameOverheadBytes     = 8
+)
 
 // ErrInvalidDownload reports a download that is malformed, truncated or inconsistent.
 var ErrInvalidDownload = errors.New("invalid download of a scope")
 
 var checksumTable = crc32.MakeTable(crc32.Castagnoli)
 
-type frameWriter struct {
-	target   io.Writer
-	checksum uint32
-}
+type frameWriter struct{ checksum uint32 }
 
-func (w *frameWriter) writeFrame(payload []byte) error {
+// startFrame appends the start of a frame, to which the caller appends the payload.
+func startFrame(buffer []byte) []byte { return append(buffer, 0, 0, 0, 0) }
+
+// finishFrame completes the frame that is all of buffer.
+func (w *frameWriter) finishFrame(buffer []byte) []byte {
+	payload := buffer[4:]
 	w.checksum = crc32.Update(w.checksum, checksumTable, payload)
-	frame := append(binary.BigEndian.AppendUint32(make([]byte, 0, len(payload)+8), uint32(len(payload))), payload...)
-	_, err := w.target.Write(binary.BigEndian.AppendUint32(frame, w.checksum))
-	return err
+	binary.BigEndian.PutUint32(buffer, uint32(len(payload)))
+	return binary.BigEndian.AppendUint32(buffer, w.checksum)
 }
 
 type frameReader struct {
@@ -64,6 +72,33 @@ func (r *frameReader) readFrame() ([]byte, error) {
 		return nil, fmt.Errorf("%w: a frame is truncated or does not match its checksum", ErrInvalidDownload)
 	}
 	return payload.Bytes(), err
+}
+
+func (r *frameReader) readHeader() (header, error) {
+	encoded, err := r.readFrame()
+	if err != nil {
+		return header{}, err
+	}
+	return decodeHeader(encoded)
+}
+
+// readRecordFrame returns nil at the end of the download.
+func (r *frameReader) readRecordFrame(h *header) (*recordFrame, error) {
+	encoded, err := r.readFrame()
+	if len(encoded) == 0 || err != nil {
+		return nil, err
+	}
+	ordinal := 0
+	if h.hasParts {
+		ordinal, encoded = int(encoded[0]), encoded[1:]
+	}
+	frame, err := decodeRecordFrame(encoded)
+	if err != nil {
+		return nil, err
+	} else if frame.ordinal = ordinal; ordinal >= maxPartCount || h.hasParts && len(frame.keptHashes) > 0 {
+		return nil, fmt.Errorf("%w: a frame of part %d is malformed", ErrInvalidDownload, ordinal)
+	}
+	return frame, nil
 }
 
 // nodeNames describes the epochs that a frame names and a scoped store's graph lacks.
@@ -100,7 +135,9 @@ func readNodeNames(reader *wire.Reader) nodeNames {
 
 // header is the first frame.
 type header struct {
-	base store.ScopeState
+	// hasParts selects formatVersionWithParts. Only that can have hasAnyTableOrder.
+	hasParts, hasAnyTableOrder bool
+	base                       store.ScopeState
 	// previousCursor and previousDigest are those of the request's base.
 	previousCursor scope.Cursor
 	previousDigest causal.Hash
@@ -108,7 +145,7 @@ type header struct {
 	earlierCursors []scope.Cursor
 	// isWhole means that the node evicts every record that is neither in the download nor in a recordFrame.keptHashes.
 	isWhole bool
-	// changeCount bounds the records and evictions in the later frames.
+	// changeCount estimates the records and evictions in the later frames.
 	changeCount uint64
 	// omittedChecksum is the sum of the fingerprints of the records that the node has computed by itself, or else of those in keptHashes.
 	omittedChecksum uint64
@@ -120,7 +157,11 @@ type header struct {
 }
 
 func (h *header) encode() []byte {
-	encoded := wire.AppendFlag(append(h.previousCursor.Append(h.base.Append([]byte{formatVersion})), h.previousDigest[:]...), h.isWhole)
+	encoded := []byte{formatVersion}
+	if h.hasParts {
+		encoded = wire.AppendFlag([]byte{formatVersionWithParts}, h.hasAnyTableOrder)
+	}
+	encoded = wire.AppendFlag(append(h.previousCursor.Append(h.base.Append(encoded)), h.previousDigest[:]...), h.isWhole)
 	encoded = binary.BigEndian.AppendUint64(binary.AppendUvarint(encoded, h.changeCount), h.omittedChecksum)
 	encoded = binary.AppendUvarint(encoded, uint64(len(h.earlierCursors)))
 	for _, cursor := range h.earlierCursors {
@@ -131,8 +172,10 @@ func (h *header) encode() []byte {
 
 func decodeHeader(encoded []byte) (h header, err error) {
 	reader := wire.NewReader(encoded)
-	if version := reader.ReadUint8(); version != formatVersion {
-		return h, fmt.Errorf("%w: it has format version %d, and this build reads version %d", ErrInvalidDownload, version, formatVersion)
+	if version := reader.ReadUint8(); version == formatVersionWithParts {
+		h.hasParts, h.hasAnyTableOrder = true, reader.ReadNumber(1) != 0
+	} else if version != formatVersion {
+		return h, fmt.Errorf("%w: it has format version %d, and this build reads up to version %d", ErrInvalidDownload, version, formatVersionWithParts)
 	}
 	h.base, h.previousCursor = *store.ReadScopeState(&reader), scope.ReadCursor(&reader)
 	copy(h.previousDigest[:], reader.ReadFixed(len(h.previousDigest)))
@@ -156,6 +199,9 @@ type recordFrame struct {
 	verdicts   map[string][]merge.Verdict
 	names      nodeNames
 	blocks     []snapshot.RowBlock
+	// The reader sets the remaining fields. ordinal is that of the frame's part.
+	ordinal           int
+	firstKey, lastKey string
 }
 
 func (f *recordFrame) encode() []byte {
@@ -189,17 +235,21 @@ func decodeRecordFrame(encoded []byte) (*recordFrame, error) {
 	if f.blocks = rows.Blocks; !isValid {
 		return nil, fmt.Errorf("%w: a frame of records is malformed", ErrInvalidDownload)
 	}
-	return f, nil
-}
-
-// getBounds returns the frame's first and last key.
-func (f *recordFrame) getBounds() (first, last string) {
 	var keys []string
-	if len(f.evictedKeys) > 0 {
+	if f.evictedKeys = slices.Compact(f.evictedKeys); len(f.evictedKeys) > 0 {
 		keys = append(keys, f.evictedKeys[0], f.evictedKeys[len(f.evictedKeys)-1])
 	}
 	for _, block := range f.blocks {
 		keys = append(keys, string(block.FirstKey), string(block.LastKey))
 	}
-	return slices.Min(keys), slices.Max(keys)
+	f.firstKey, f.lastKey = slices.Min(keys), slices.Max(keys)
+	return f, nil
+}
+
+// measureDecodedBytes estimates the memory that the frame's changes take.
+func (f *recordFrame) measureDecodedBytes() (byteCount int) {
+	for index := range f.blocks {
+		byteCount += f.blocks[index].GetDecodedBytes()
+	}
+	return byteCount + len(f.evictedKeys)*len(f.firstKey)
 }

@@ -28,8 +28,6 @@ var (
 	ErrStaleDownload = errors.New("the download was made for an earlier state of this node")
 	// ErrAlreadyInstalled is ErrStaleDownload for a download that the node's base includes.
 	ErrAlreadyInstalled = fmt.Errorf("%w, which already has its rows", ErrStaleDownload)
-	// ErrUploadFirst reports a download that must include the node's tail: it evicts a row that the tail alone would show, or has moved.
-	ErrUploadFirst = store.ErrTailRemains
 	// ErrNeedsWholeCopy reports that the records which the download omits are not those that the node has computed.
 	ErrNeedsWholeCopy = errors.New("the download does not account for every row that this node has written")
 )
@@ -39,10 +37,12 @@ type InstallOptions struct {
 	// PrepareLocalValues, if set, returns values for store.Store.SetLocal that are written atomically with the download. covered has the commits of
 	// the tail of before that the new base includes.
 	PrepareLocalValues func(before *store.View, covered []causal.Range) (map[string][]byte, error)
-	// Definitions, if set, are the node's own. With them, a download cannot evict a row to which the tail gives another owner.
+	// Definitions, if set, are the node's own. With them, a change of scope hides no row of a shared table.
 	Definitions *scope.Definitions
-	// DelaysCommits makes local commits wait for a download that changes the scope. Otherwise one of them fails it with ErrUploadFirst.
+	// DelaysCommits makes local commits wait for a download that changes the scope. Otherwise one of them fails it with store.ErrTailRemains.
 	DelaysCommits bool
+	// Prepared, if set, is the result of PrepareInstall for the same download. The caller still discards it.
+	Prepared *PreparedInstall
 }
 
 // InstallResult describes an installed download.
@@ -52,6 +52,8 @@ type InstallResult struct {
 	RecordCount, EvictedKeyCount int // in the download
 	// Covered has the commits that have left the tail.
 	Covered []causal.Range
+	// WasPrepared is true if the install has used InstallOptions.Prepared.
+	WasPrepared bool
 }
 
 // Install makes the download in source the base of target, atomically and durably. It holds the merge lock while it reads source.
@@ -59,16 +61,23 @@ func Install(ctx context.Context, target *store.Store, source io.Reader, options
 	if !target.GetOptions().IsScoped {
 		return InstallResult{}, fmt.Errorf("%w: this node is a full node", ErrInvalidDownload)
 	}
-	job := installation{frames: frameReader{source: source}, options: options, arrived: map[causal.Epoch]causal.Range{}}
-	encoded, err := job.frames.readFrame()
-	if err == nil {
-		job.header, err = decodeHeader(encoded)
+	job, err := newInstallation(source, options.Definitions)
+	if err != nil {
+		return InstallResult{}, err
 	}
-	if err == nil && options.DelaysCommits && changesScope(target, job.base.Name) {
-		err = target.IngestExclusively(ctx, &job)
-	} else if err == nil {
-		err = target.Ingest(ctx, &job)
+	ingest := target.Ingest
+	if options.DelaysCommits && changesScope(target, job.base.Name) {
+		ingest = target.IngestExclusively
 	}
+	err = ingest(ctx, store.SourceFunc(func(ingestion *store.Ingestion) error {
+		if options.Prepared != nil && ingestion.Adopt(options.Prepared.change) {
+			job = options.Prepared.job
+			job.result.WasPrepared = true
+		} else if err := job.AddTo(ingestion); err != nil {
+			return err
+		}
+		return job.addLocalValues(options)
+	}))
 	if err != nil {
 		return InstallResult{}, err
 	}
@@ -80,6 +89,29 @@ func Install(ctx context.Context, target *store.Store, source io.Reader, options
 	return job.result, nil
 }
 
+// PreparedInstall is the change of a download, computed without any lock.
+type PreparedInstall struct {
+	job    *installation
+	change *store.PreparedChange
+}
+
+// PrepareInstall computes the install of source on base while source arrives. Install uses the result if the store has not changed meanwhile.
+// It is nil for a change of scope, and for a small download, whose install would only delay the node's upload.
+func PrepareInstall(ctx context.Context, base *store.View, source io.Reader, definitions *scope.Definitions) (*PreparedInstall, error) {
+	job, err := newInstallation(source, definitions)
+	if err != nil || !job.isLarge(base.Store) || changesScope(base.Store, job.base.Name) {
+		return nil, err
+	}
+	change, err := base.Store.PrepareChange(ctx, base.Retain(), job)
+	if err != nil {
+		return nil, err
+	}
+	return &PreparedInstall{job, change}, nil
+}
+
+// Discard releases the view and the files of the change.
+func (p *PreparedInstall) Discard() { p.change.Discard() }
+
 func changesScope(target *store.Store, name string) bool {
 	view := target.AcquireView()
 	defer view.Release()
@@ -89,9 +121,9 @@ func changesScope(target *store.Store, name string) bool {
 // installation is the store.Source of a download.
 type installation struct {
 	header
-	frames  frameReader
-	options InstallOptions
-	result  InstallResult
+	frames      frameReader
+	definitions *scope.Definitions
+	result      InstallResult
 
 	ingestion   *store.Ingestion
 	view        *store.View
@@ -99,7 +131,7 @@ type installation struct {
 	// tail is what remains of it, and tailOperations its operations in causal order.
 	tail           commitlog.RangeSet
 	tailOperations map[derive.RowID][]tailOperation
-	// rules is nil without a tail or InstallOptions.Definitions.
+	// rules is nil without a tail, a change of scope or InstallOptions.Definitions.
 	rules        *scope.Rules
 	changesScope bool
 	// coveredKeys has, for each table, the sorted keys that the commits of result.Covered wrote.
@@ -109,6 +141,17 @@ type installation struct {
 	// arrived bounds, by epoch, the commits of the received versions that their records lacked.
 	arrived      map[causal.Epoch]causal.Range
 	arrivedMutex sync.Mutex
+}
+
+// newInstallation reads the header of source.
+func newInstallation(source io.Reader, definitions *scope.Definitions) (_ *installation, err error) {
+	j := &installation{frames: frameReader{source: source}, definitions: definitions, arrived: map[causal.Epoch]causal.Range{}}
+	j.header, err = j.frames.readHeader()
+	return j, err
+}
+
+func (j *installation) isLarge(target *store.Store) bool {
+	return j.changeCount >= uint64(newPartLimits(target).minStreamedKeyCount)
 }
 
 // AddTo implements store.Source.
@@ -128,13 +171,13 @@ func (j *installation) AddTo(ingestion *store.Ingestion) error {
 		return err
 	}
 	j.tail, j.tailOperations = newRangeSet(remaining), indexOperations(tail)
-	if len(tail) > 0 && j.options.Definitions != nil {
-		j.rules = scope.NewRules(j.view.GetCatalog(), j.options.Definitions)
+	if len(tail) > 0 && j.changesScope && j.definitions != nil {
+		j.rules = scope.NewRules(j.view.GetCatalog(), j.definitions)
 	}
 	if j.replacement, err = ingestion.ReplaceBase(j.base, j.manifest.Clock, tail); errors.Is(err, causal.ErrInvalidAncestry) {
 		return fmt.Errorf("%w: %w", ErrInvalidDownload, err)
 	}
-	for _, step := range []func() error{j.readCoveredCommits, j.replaceSettings, j.addLocalValues, j.addSchema, j.replaceRecords, j.saveArrivals} {
+	for _, step := range []func() error{j.readCoveredCommits, j.replaceSettings, j.addSchema, j.replaceRecords, j.saveArrivals} {
 		if err == nil {
 			err = step()
 		}
@@ -257,11 +300,11 @@ func (j *installation) saveArrivals() (err error) {
 	return err
 }
 
-func (j *installation) addLocalValues() error {
-	if j.options.PrepareLocalValues == nil {
+func (j *installation) addLocalValues(options InstallOptions) error {
+	if options.PrepareLocalValues == nil {
 		return nil
 	}
-	values, err := j.options.PrepareLocalValues(j.view, j.result.Covered)
+	values, err := options.PrepareLocalValues(j.view, j.result.Covered)
 	for key, value := range values {
 		j.replacement.SetLocal(key, value)
 	}

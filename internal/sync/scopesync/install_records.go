@@ -43,29 +43,38 @@ func indexOperations(commits []commit.Commit) map[derive.RowID][]tailOperation {
 func (j *installation) replaceRecords() error {
 	j.names.addTo(j.replacement)
 	stepBytes := j.view.Store.GetOptions().StepBytes
+	if j.isLarge(j.view.Store) {
+		j.ingestion.ClaimResources()
+	}
 	var fold *derive.SteppedFold
 	var tasks []derive.FoldTask
 	decodedBytes := 0
+	startStep := func() error {
+		step := derive.NewFoldStep(tasks)
+		tasks, decodedBytes = nil, 0
+		return fold.StartStep(step)
+	}
 	err := j.readIntervals(func(next *interval) error {
-		tasks = append(tasks, derive.FoldTask{Table: next.table, Run: next.run})
-		for _, block := range next.frame.blocks {
-			decodedBytes += block.GetDecodedBytes()
+		// The table files of two steps must not interleave.
+		if j.hasAnyTableOrder && len(tasks) > 0 && tasks[0].Table != next.table {
+			if err := startStep(); err != nil {
+				return err
+			}
 		}
-		if fold == nil && (j.isWhole || j.changeCount > maxInMemoryChangeCount || decodedBytes > stepBytes/8) {
+		tasks, decodedBytes = append(tasks, derive.FoldTask{Table: next.table, Run: next.run}), decodedBytes+next.measureDecodedBytes()
+		if fold == nil && (j.isWhole || j.hasAnyTableOrder || j.changeCount > maxInMemoryChangeCount || decodedBytes > stepBytes/8) {
 			fold = j.ingestion.NewFold(derive.StepSize(stepBytes / 3)) // a scoped laptop has half the memory of a full one
 		}
 		if fold == nil || decodedBytes < stepBytes/32 {
 			return nil
 		}
-		step := derive.NewFoldStep(tasks)
-		tasks, decodedBytes = nil, 0
-		return fold.StartStep(step)
+		return startStep()
 	})
 	switch {
 	case fold == nil && err == nil:
 		err = j.ingestion.EditRows(tasks)
 	case err == nil:
-		if err = fold.StartStep(derive.NewFoldStep(tasks)); err == nil {
+		if err = startStep(); err == nil {
 			err = fold.Finish()
 		}
 	case fold != nil:
@@ -73,61 +82,57 @@ func (j *installation) replaceRecords() error {
 	}
 	if errors.Is(err, snapshot.ErrInvalidBlock) || errors.Is(err, merge.ErrMalformedKey) && !errors.Is(err, kv.ErrCorrupt) {
 		return fmt.Errorf("%w: %w", ErrInvalidDownload, err)
-	} else if (err == nil || j.isWhole && errors.Is(err, ErrUploadFirst)) && j.keptChecksum.Load() != j.omittedChecksum {
-		// A hash without a record evicts all later records of its frame, which the tail can need.
+	} else if err == nil && j.keptChecksum.Load() != j.omittedChecksum {
 		return ErrNeedsWholeCopy
 	}
 	return err
 }
 
-// interval is the keys of a table from lower up to upper, with the frame that has their changes. An empty upper is no bound.
+// interval is the task for one frameGroup.
 type interval struct {
 	*installation
-	table        *schema.Table
-	lower, upper string
-	frame        *recordFrame
+	frameGroup
+	table *schema.Table
+	// keptHashes has those of the group's frame that no record has matched yet.
+	keptHashes []byte
 }
 
-// readIntervals visits intervals that cover every key of every table, in order.
+// readIntervals visits intervals that cover every key of every table. Unless the header has hasAnyTableOrder, they are ordered by table ID.
 func (j *installation) readIntervals(visit func(*interval) error) error {
-	frame, err := j.readRecordFrame()
-	for _, table := range derive.ListReplicatedTables(j.ingestion.GetCatalog()) {
-		lower := ""
-		for ; err == nil && frame != nil && frame.table == table.ID; frame, err = j.readRecordFrame() {
-			first, last := frame.getBounds()
-			if first < lower {
-				return fmt.Errorf("%w: the records of table %s are out of order", ErrInvalidDownload, table.Name)
-			} else if err := visit(&interval{j, table, lower, last + "\x00", frame}); err != nil {
-				return err
-			}
-			lower = last + "\x00"
+	remaining := derive.ListReplicatedTables(j.ingestion.GetCatalog())
+	// finishTable visits the keys of remaining[index] from lower on, which no frame has.
+	finishTable := func(index int, lower string) error {
+		table := remaining[index]
+		if remaining = slices.Delete(remaining, index, index+1); !j.isWhole && len(j.coveredKeys[table.ID]) == 0 {
+			return nil
 		}
-		if err == nil && (j.isWhole || len(j.coveredKeys[table.ID]) > 0) {
-			err = visit(&interval{j, table, lower, "", new(recordFrame)})
-		}
+		return visit(&interval{installation: j, frameGroup: frameGroup{lower: lower}, table: table})
 	}
-	if err == nil && frame != nil {
-		return fmt.Errorf("%w: table %016x is unknown or out of order", ErrInvalidDownload, uint64(frame.table))
+	err := readGroups(&j.frames, &j.header, j.recordFrame, func(group frameGroup) (err error) {
+		for err == nil && !j.hasAnyTableOrder && len(remaining) > 0 && remaining[0].ID < group.table {
+			err = finishTable(0, "")
+		}
+		index := slices.IndexFunc(remaining, func(table *schema.Table) bool { return table.ID == group.table })
+		if err != nil || index < 0 {
+			return cmp.Or(err, fmt.Errorf("%w: table %016x is unknown", ErrInvalidDownload, uint64(group.table)))
+		} else if err := visit(&interval{j, group, remaining[index], group.frames[0].keptHashes}); err != nil || !group.endsTable {
+			return err
+		}
+		return finishTable(index, group.upper)
+	})
+	for err == nil && len(remaining) > 0 {
+		err = finishTable(0, "")
 	}
 	return err
 }
 
-// readRecordFrame returns nil at the end of the download.
-func (j *installation) readRecordFrame() (*recordFrame, error) {
-	encoded, err := j.frames.readFrame()
-	if len(encoded) == 0 || err != nil {
-		return nil, err
-	}
-	frame, err := decodeRecordFrame(encoded)
-	if err != nil {
-		return nil, err
-	}
+// recordFrame stores the names of frame, and counts its changes.
+func (j *installation) recordFrame(frame *recordFrame) {
 	frame.names.addTo(j.replacement)
 	for _, block := range frame.blocks {
 		j.result.RecordCount += block.RowCount
 	}
 	j.result.EvictedKeyCount += len(frame.evictedKeys)
-	return frame, nil
 }
 
 // keyCursor yields ascending keys. peekKey returns "" at the end.
@@ -148,7 +153,7 @@ func (i *interval) run(updater *derive.RowUpdater) (err error) {
 	// unlisted has the keys that need an edit or a check even if the frame lacks them.
 	covered := i.coveredKeys[i.table.ID]
 	start, _ := slices.BinarySearch(covered, i.lower)
-	evicted, unlisted := newSliceCursor(slices.Compact(i.frame.evictedKeys)), newSliceCursor(covered[start:])
+	unlisted := newSliceCursor(covered[start:])
 	if isValid := i.isWhole && rows.Seek([]byte(i.lower)); isValid {
 		unlisted.skipKey = func() { isValid = rows.Next() }
 		unlisted.peekKey = func() string {
@@ -158,40 +163,29 @@ func (i *interval) run(updater *derive.RowUpdater) (err error) {
 			return string(rows.GetKey())
 		}
 	}
-	// advance handles the keys below bound, and skips bound itself.
-	advance := func(bound string) (err error) {
-		for err == nil {
-			evictedKey, unlistedKey := evicted.peekKey(), unlisted.peekKey()
-			key := min(cmp.Or(evictedKey, unlistedKey), cmp.Or(unlistedKey, evictedKey))
-			if key == "" || bound != "" && key > bound {
+	// advance handles the unlisted keys below bound. It skips bound itself if that is listed.
+	advance := func(bound []byte, isListed bool) (err error) {
+		for key := unlisted.peekKey(); err == nil && key != "" && (len(bound) == 0 || key < string(bound) || isListed && key == string(bound)); key = unlisted.peekKey() {
+			if unlisted.skipKey(); key == string(bound) {
 				break
-			}
-			if key == evictedKey {
-				evicted.skipKey()
-			}
-			if key == unlistedKey {
-				unlisted.skipKey()
-			}
-			if key != bound && (key == evictedKey || i.isWhole && len(i.frame.keptHashes) == 0) {
+			} else if i.isWhole && len(i.keptHashes) == 0 {
 				err = i.replaceRecord(updater, []byte(key), nil)
-			} else if key != bound {
+			} else {
 				err = i.keepRecord(updater, []byte(key), keptRows.Lookup([]byte(key)))
 			}
 		}
 		return err
 	}
-	for index := 0; index < len(i.frame.blocks) && err == nil; index++ {
-		err = i.frame.blocks[index].Decode(func(key []byte, delta *merge.RowDelta) error {
-			if err := advance(string(key)); err != nil {
-				return err
-			}
-			return i.replaceRecord(updater, key, &merge.Record{Versions: delta.Versions, Verdicts: i.frame.verdicts[string(key)]})
-		})
-	}
+	err = i.scanRecords(func(key []byte, record *merge.Record) error {
+		if err := advance(key, true); err != nil {
+			return err
+		}
+		return i.replaceRecord(updater, key, record)
+	})
 	if err != nil {
 		return err
 	}
-	return advance(i.upper)
+	return advance([]byte(i.upper), false)
 }
 
 // keepRecord adds a record that the download omits to the checksum. A whole copy evicts it instead, unless it has the next of keptHashes.
@@ -202,18 +196,18 @@ func (i *interval) keepRecord(updater *derive.RowUpdater, key, stored []byte) er
 	} else if record == nil {
 		return i.replaceRecord(updater, key, nil)
 	}
-	// derive.ApplyInScope gives a verdict to the deletion of an evicted row. The sender's record has none, or it would not be omitted.
+	// derive.ApplyInScope and hideEvictedRows give a verdict to an evicted row. The sender's record has none, or it would not be omitted.
 	verdicts := record.Verdicts
 	record.Verdicts = nil
 	for _, verdict := range verdicts {
-		if i.isWhole || verdict.Kind != merge.VerdictOutside || !record.SelectRow(verdict.Generation).IsDeleted() {
+		if i.isWhole || verdict.Kind != merge.VerdictOutside {
 			record.Verdicts = append(record.Verdicts, verdict)
 		}
 	}
 	fingerprint := scoping.GetFingerprint(i.table.ID, record)
 	if i.isWhole {
 		var isKept bool
-		if i.frame.keptHashes, isKept = bytes.CutPrefix(i.frame.keptHashes, appendKeptHash(nil, fingerprint)); !isKept {
+		if i.keptHashes, isKept = bytes.CutPrefix(i.keptHashes, appendKeptHash(nil, fingerprint)); !isKept {
 			return i.replaceRecord(updater, key, nil)
 		}
 	}
@@ -233,10 +227,6 @@ func (i *interval) replaceRecord(updater *derive.RowUpdater, key []byte, receive
 		} else if i.view.GetScope() != nil {
 			i.addArrivals(record, received)
 			i.replacement.RecordPartialRecord(id, record, received)
-		}
-		movedGenerations, err := i.listMovedRows(record, len(operations) > 0)
-		if err != nil {
-			return err
 		}
 		if record.History.HasArchive {
 			if err := updater.DeleteArchive(key); err != nil {
@@ -258,11 +248,6 @@ func (i *interval) replaceRecord(updater *derive.RowUpdater, key []byte, receive
 			}
 			derive.ApplyInScope(record, &operation, replayed.stamp)
 		}
-		for _, generation := range movedGenerations {
-			if row := record.SelectRow(generation); row.HasVerdict(merge.VerdictOutside) || !row.IsShown() && !row.IsDeleted() {
-				return fmt.Errorf("%w, and it evicts a row of table %s that they have moved", ErrUploadFirst, i.table.Name)
-			}
-		}
 		if len(operations) == 0 {
 			return nil
 		}
@@ -270,7 +255,7 @@ func (i *interval) replaceRecord(updater *derive.RowUpdater, key []byte, receive
 			i.hideInsertedRows(record)
 			return nil
 		}
-		return i.checkReplayedRows(record)
+		return i.hideEvictedRows(record)
 	})
 }
 
@@ -285,31 +270,6 @@ func (i *interval) hideInsertedRows(record *merge.Record) {
 		}
 	}
 	record.Verdicts = slices.Concat(record.Verdicts, verdicts)
-}
-
-// listMovedRows returns the visible rows of held, a stored record, to which the tail has given another parent by their owner key.
-func (i *interval) listMovedRows(held *merge.Record, isInTail bool) (generations []uint32, _ error) {
-	if !isInTail || i.changesScope || i.rules == nil || i.rules.ByTable[i.table.ID] == nil || i.rules.ByTable[i.table.ID].Kind != scope.KindOwned {
-		return nil, nil
-	}
-	rule, state := i.rules.ByTable[i.table.ID], i.view.GetState()
-	stored, err := state.Get(kv.GetRowSpace(i.table.ID), held.BirthKey)
-	if err != nil {
-		return nil, err
-	}
-	earlier, err := undoTail(state, i.tail, i.table.ID, held.BirthKey, stored)
-	if earlier == nil {
-		return nil, err
-	}
-	for row := range held.IterateRows() {
-		previous := rule.AppendReferences(nil, earlier.SelectRow(row.GetGeneration()))
-		if row.IsVisible() && slices.ContainsFunc(rule.AppendReferences(nil, row), func(present scope.Reference) bool {
-			return !slices.ContainsFunc(previous, func(other scope.Reference) bool { return bytes.Equal(other.Key, present.Key) })
-		}) {
-			generations = append(generations, row.GetGeneration())
-		}
-	}
-	return generations, nil
 }
 
 // addArrivals adds to arrived the versions of received that held lacks.
@@ -328,12 +288,13 @@ func (i *interval) addArrivals(held, received *merge.Record) {
 	}
 }
 
-// checkReplayedRows fails if record, the result of replaceRecord, shows a row that only the tail makes live, unless the tail has inserted it and the node
-// showed it. Such a row has lost its deletion, or the values of its insert.
-func (i *interval) checkReplayedRows(record *merge.Record) error {
+// hideEvictedRows hides each row of record, the result of replaceRecord, that only the tail makes live, unless the tail has inserted it and the node
+// showed it. Such a row has lost its deletion, or the values of its insert. The download whose base has those commits decides it again.
+func (i *interval) hideEvictedRows(record *merge.Record) error {
+	var verdicts []merge.Verdict
 	state := i.view.GetState()
 	for row := range record.IterateRows() {
-		if !row.IsShown() || slices.ContainsFunc(row.GetPresence(), func(version merge.Version) bool { return !i.tail[version.Dot.Epoch].Contains(version.Dot) }) {
+		if !row.IsShown() || row.HasVerdict(merge.VerdictOutside) || slices.ContainsFunc(row.GetPresence(), func(version merge.Version) bool { return !i.tail[version.Dot.Epoch].Contains(version.Dot) }) {
 			continue
 		}
 		stored, err := state.Get(kv.GetRowSpace(i.table.ID), record.BirthKey)
@@ -347,8 +308,9 @@ func (i *interval) checkReplayedRows(record *merge.Record) error {
 		}
 		if earlierRow := before.SelectRow(row.GetGeneration()); !earlierRow.IsShown() || earlierRow.HasVerdict(merge.VerdictOutside) ||
 			earlier != nil && slices.Contains(earlier.ListGenerations(), row.GetGeneration()) {
-			return fmt.Errorf("%w, and it evicts a row of table %s that they need", ErrUploadFirst, i.table.Name)
+			verdicts = append(verdicts, merge.Verdict{Generation: row.GetGeneration(), Kind: merge.VerdictOutside})
 		}
 	}
+	record.Verdicts = slices.Concat(record.Verdicts, verdicts)
 	return nil
 }

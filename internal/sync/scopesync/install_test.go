@@ -108,18 +108,17 @@ func TestTransactionAcrossReassignmentFails(t *testing.T) {
 	assert.Empty(t, server.Run("SELECT id FROM patients WHERE id = 3"))
 }
 
-func TestInstallWaitsForUpload(t *testing.T) {
-	t.Run("evicted deletion", func(t *testing.T) {
-		server, laptop := newClinic(t)
-		laptop.Run("INSERT INTO allergies VALUES (1, 'nuts')")
-		server.Run("INSERT INTO allergies VALUES (1, 'nuts');\nDELETE FROM allergies WHERE patient = 1")
+func TestEvictedDeletionReturnsNoRowOfTheTail(t *testing.T) {
+	server, laptop := newClinic(t)
+	laptop.Run("INSERT INTO allergies VALUES (1, 'nuts')")
+	server.Run("INSERT INTO allergies VALUES (1, 'nuts');\nDELETE FROM allergies WHERE patient = 1")
+	laptop.Download(server)
+	for _, values := range []string{"[3]", "[1]", "[3]"} {
+		server.Run("CALL mesh_set_scope('north', '" + values + "')")
 		laptop.Download(server)
-		server.Run("CALL mesh_set_scope('north', '[3]')")
-		_, err := laptop.Install(export(t, server, laptop.NewRequest()))
-		require.ErrorIs(t, err, scopesync.ErrUploadFirst)
-		assert.Empty(t, laptop.Run("SELECT * FROM allergies"))
-		laptop.Sync(server)
-	})
+		assert.Empty(t, laptop.Run("SELECT * FROM allergies"), values)
+	}
+	laptop.Sync(server)
 }
 
 func TestLaterDownloadForOneRequestInstalls(t *testing.T) {

@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"meshdb/internal/storage/store"
-	"meshdb/internal/sync/scopesync"
 	"meshdb/internal/sync/scopesync/scopetest"
 )
 
@@ -97,5 +96,5 @@ func TestReassignmentWaitsForCommitThatAlsoWritesLocalTable(t *testing.T) {
 		node.Run("BEGIN;\nINSERT INTO sessions VALUES (1, 0, '');\nUPDATE patients SET name = 'Eve';\nCOMMIT")
 	}
 	_, err := node.Install(export(t, server, node.NewRequest()))
-	require.ErrorIs(t, err, scopesync.ErrUploadFirst)
+	require.ErrorIs(t, err, store.ErrTailRemains)
 }

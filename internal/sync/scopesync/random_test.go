@@ -99,9 +99,11 @@ DROP TABLE referrals`,
 
 // randomHistory is two servers and three laptops that write, sync and fail in a random order.
 type randomHistory struct {
-	t                *testing.T
-	random           *rand.Rand
-	keyCount         int
+	t        *testing.T
+	random   *rand.Rand
+	keyCount int
+	// serverStepBytes, unless zero, gives small downloads several parts.
+	serverStepBytes  int
 	servers, laptops []*scopetest.Node
 	// pending has the downloads that were exported for each laptop, and not installed yet.
 	pending map[*scopetest.Node][][]byte
@@ -160,7 +162,7 @@ func (h *randomHistory) syncServers() {
 
 // export returns nil if source cannot serve the laptop yet.
 func (h *randomHistory) export(source *scopetest.Node, request scopesync.Request) []byte {
-	request.CanRetry = true
+	request.CanRetry, request.AcceptsParts = true, true
 	download, err := source.Export(request)
 	h.logStep(source, "export for %s: %v", request.Member, err)
 	if !errors.Is(err, scopesync.ErrBaseMissing) && !errors.Is(err, scope.ErrUnknownScope) {
@@ -173,9 +175,10 @@ func (h *randomHistory) install(laptop *scopetest.Node, download []byte) error {
 	if download == nil {
 		return scopesync.ErrBaseMissing
 	}
+	h.count(fmt.Sprint("download of format ", download[4]))
 	result, err := laptop.Install(download)
 	h.logStep(laptop, "install of %s, whole=%t: %v", result.Base.Name, result.IsWhole, err)
-	for _, expected := range []error{scopesync.ErrStaleDownload, scopesync.ErrUploadFirst, scopesync.ErrNeedsWholeCopy} {
+	for _, expected := range []error{scopesync.ErrStaleDownload, store.ErrTailRemains, scopesync.ErrNeedsWholeCopy} {
 		if errors.Is(err, expected) {
 			h.count(expected.Error())
 			return err
@@ -311,7 +314,7 @@ func (h *randomHistory) run() {
 	stepBytes := choose(h, 0, 0, 2048)
 	configure := func(options *store.Options) {
 		options.Now = func() time.Time { return now.Add(time.Duration(len(h.steps)) * time.Second) }
-		options.Logger = slog.New(slog.DiscardHandler)
+		options.Logger, options.StepBytes = slog.New(slog.DiscardHandler), h.serverStepBytes
 		options.BeforeInstall = func() {
 			if run := h.beforeInstall; run != nil {
 				h.beforeInstall = nil
@@ -344,7 +347,7 @@ func TestRandomHistories(t *testing.T) {
 		for _, event := range slices.Sorted(maps.Keys(eventCounts)) {
 			t.Logf("%6d %s", eventCounts[event], event)
 		}
-		for _, event := range []string{"install whole=false tail=true", "copy from a laptop", "foreign_key conflict", "verdict of kind 2", "mesh_revert scoped=false", "mesh_resolve scoped=true"} {
+		for _, event := range []string{"install whole=false tail=true", "download of format 2", "copy from a laptop", "foreign_key conflict", "verdict of kind 2", "mesh_revert scoped=false", "mesh_resolve scoped=true"} {
 			assert.True(t, eventCounts[event] > 0 || *historyCount < 12, "no history has reached: %s", event)
 		}
 	})
@@ -356,7 +359,7 @@ func TestRandomHistories(t *testing.T) {
 				defer mutex.Unlock()
 				eventCounts[event]++
 			}}
-			h.keyCount = choose(h, 3, 4, 6)
+			h.keyCount, h.serverStepBytes = choose(h, 3, 4, 6), []int{0, 2048, 8192}[seed%3]
 			defer func() {
 				if t.Failed() {
 					t.Logf("steps:\n%s", strings.Join(h.steps, "\n"))

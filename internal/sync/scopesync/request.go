@@ -51,6 +51,8 @@ type Request struct {
 	MinCommitCount uint64
 	// CanRetry means that ErrNeedsWholeCopy costs only a round trip, unlike for a bundle. The server sets it, and it is not encoded.
 	CanRetry bool
+	// AcceptsParts allows formatVersionWithParts. The server sets it, and it is not encoded.
+	AcceptsParts bool
 	// NeedsAllSettings means that the node can have received other settings since the request. The server sets it, and it is not encoded.
 	NeedsAllSettings bool
 	// outsideCommits has some commits of Base that its Vector lacks.

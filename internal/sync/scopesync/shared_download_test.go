@@ -48,15 +48,16 @@ func TestDownloadIsSharedWithSlightlyOlderCursorOfEarlierProcess(t *testing.T) {
 	var recordCounts []int
 	for index, laptop := range []*scopetest.Node{newer, older} {
 		request := laptop.NewRequest()
-		request.MinCommitCount = 1
+		request.AcceptsParts = true
 		download, err := server.Export(request)
 		require.NoError(t, err)
 		result, err := laptop.Install(download)
 		require.NoError(t, err)
+		laptop.RequireScopeOf(server)
 		if recordCounts = append(recordCounts, result.RecordCount); index == 0 {
-			laptop.RequireScopeOf(server)
 			server.Run("INSERT INTO drugs VALUES (99999, 'after the shared view')")
 		}
 	}
-	assert.Equal(t, []int{4901, 4901}, recordCounts)
+	// The first download has the earlier change, which only older lacks. The second adds a part with one record.
+	assert.Equal(t, []int{4901, 4902}, recordCounts)
 }

@@ -1,13 +1,12 @@
 package scopesync_test
 
 import (
-	"errors"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"meshdb/internal/sync/scopesync"
 	"meshdb/internal/sync/scopesync/scopetest"
 )
 
@@ -85,27 +84,28 @@ func TestOutsideReferenceThatTheTailOnlyKeepsIsNoConflict(t *testing.T) {
 	laptop.Sync(server)
 }
 
-func TestDownloadDoesNotEvictRowThatTheTailHasMoved(t *testing.T) {
-	for name, test := range map[string]struct {
-		synced, unsent string
-		isRefused      bool
-	}{
-		"replaced row":     {"REPLACE INTO visits VALUES (10, 1, 1, 'cough')", "UPDATE visits SET patient = 3", true},
-		"key update":       {"SELECT 1", "UPDATE allergies SET patient = 3", true},
-		"second move":      {"UPDATE allergies SET name = 'nuts'", "UPDATE allergies SET patient = 3", true},
-		"other key column": {"SELECT 1", "UPDATE allergies SET name = 'nuts'", false},
-		"move and return":  {"SELECT 1", "UPDATE visits SET patient = 3;\nUPDATE visits SET patient = 1", false},
+func TestRowThatOnlyTheTailShowsIsOutsideUntilTheUpload(t *testing.T) {
+	const countChildren = "SELECT (SELECT COUNT(*) FROM visits) + (SELECT COUNT(*) FROM allergies)"
+	for name, test := range map[string]struct{ synced, unsent, expectedCount string }{
+		"replaced row":      {"REPLACE INTO visits VALUES (10, 1, 1, 'cough')", "UPDATE visits SET patient = 3", "1"},
+		"reverted deletion": {"SELECT 1", "UPDATE visits SET patient = 3;\nDELETE FROM visits;\nCALL mesh_revert('%s')", "1"},
+		"key update":        {"SELECT 1", "UPDATE allergies SET patient = 3", "1"},
+		"second move":       {"UPDATE allergies SET name = 'nuts'", "UPDATE allergies SET patient = 3", "1"},
+		"other key column":  {"SELECT 1", "UPDATE allergies SET name = 'nuts'", "0"},
+		"move and return":   {"SELECT 1", "UPDATE visits SET patient = 3;\nUPDATE visits SET patient = 1", "0"},
 	} {
 		server, laptop := newClinic(t)
 		laptop.Run("INSERT INTO patients VALUES (3, 1, NULL, 'Ben');\n" + test.synced)
 		laptop.Sync(server)
-		laptop.Run(test.unsent)
+		for statement := range strings.SplitSeq(test.unsent, ";\n") {
+			laptop.Run(strings.Replace(statement, "%s", append(laptop.Run(getLastCommit), "")[0], 1))
+		}
 		server.Run("UPDATE patients SET clinic = 2 WHERE id = 1")
-		download, err := server.Export(laptop.NewRequest())
-		require.NoError(t, err)
-		_, err = laptop.Install(download)
-		assert.Equal(t, test.isRefused, errors.Is(err, scopesync.ErrUploadFirst), "%s: %v", name, err)
-		laptop.Sync(server)
+		laptop.Download(server)
+		laptop.GetDigest() // verifies the store
+		assert.Equal(t, []string{"0"}, laptop.Run(countChildren), name)
+		assert.False(t, laptop.Sync(server).IsWhole, name)
+		assert.Equal(t, []string{test.expectedCount}, laptop.Run(countChildren), name)
 	}
 }
 

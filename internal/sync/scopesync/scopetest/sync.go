@@ -50,7 +50,7 @@ func (n *Node) Export(request scopesync.Request) ([]byte, error) {
 	}
 	defer download.Close()
 	var encoded bytes.Buffer
-	err = download.Write(context.Background(), &encoded)
+	err = download.GetContent().Write(context.Background(), &encoded)
 	return encoded.Bytes(), err
 }
 

@@ -33,6 +33,7 @@ type fleet struct {
 	t                *testing.T
 	getTime          func() time.Time
 	servers, laptops []*node
+	stepBytes        int
 	// ordersEpochsByNode makes the epochs of two nodes compare equally in both fleets of a fleetPair, whose nodes read different counts of random bytes.
 	ordersEpochsByNode bool
 }
@@ -72,7 +73,7 @@ type node struct {
 
 // newFleet returns a fleet that has synced. Unless isScoped is true, its laptops are full nodes.
 func newFleet(t *testing.T, seed uint64, isScoped, ordersEpochsByNode bool, getTime func() time.Time) *fleet {
-	f := &fleet{Network: replicationtest.NewNetwork(seed), t: t, getTime: getTime, ordersEpochsByNode: ordersEpochsByNode}
+	f := &fleet{Network: replicationtest.NewNetwork(seed), t: t, getTime: getTime, ordersEpochsByNode: ordersEpochsByNode, stepBytes: getStepBytes(seed)}
 	identity, err := membership.CreateCluster(vfs.NewMem(), "/", "server0")
 	require.NoError(t, err)
 	f.servers = []*node{f.addNode(identity, "")}
@@ -95,7 +96,7 @@ func (f *fleet) openNode(identity *membership.Identity, clinic string, disk *vfs
 	n := &node{fleet: f, identity: identity, clinic: clinic}
 	n.Node = storetest.OpenNode(f.t, identity.GetName(), disk, func(options *store.Options) {
 		options.IsScoped, options.Now, options.Logger = identity.IsScoped(), f.getTime, slog.New(slog.DiscardHandler)
-		if f.ordersEpochsByNode {
+		if options.StepBytes = f.stepBytes; f.ordersEpochsByNode {
 			options.Random = prefixedReader{options.Random, sha256.Sum256([]byte(f.t.Name() + identity.GetName()))}
 		}
 	})
