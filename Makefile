@@ -6,7 +6,7 @@ PACKAGE_VERSION ?= 0.$(shell git log -1 --format=%ct)+$(subst -,.,$(VERSION))
 PLATFORMS := linux-amd64 linux-arm64 darwin-amd64 darwin-arm64 windows-amd64 windows-arm64
 
 .PHONY: build install demo test test-short known-bugs known-bug-scripts known-bug-histories node-modules lint lint-go lint-scripts release
-.PHONY: $(addprefix test-,packages simulator histories scoped-simulator processes encrypted encrypted-packages encrypted-simulator encrypted-processes)
+.PHONY: $(addprefix test-,packages simulator histories scoped-simulator processes serial-processes encrypted encrypted-packages encrypted-simulator encrypted-processes)
 
 # Go uses cgo if it finds a C compiler, and Pebble's block cache is faster with C's allocator.
 build:
@@ -22,7 +22,7 @@ demo: build
 test: export GORACE += clear_shadow_mmap_threshold=1073741824 atexit_sleep_ms=0
 
 test: bin/shard
-	$(MAKE) -j 5 -k test-processes test-scoped-simulator test-simulator test-histories test-packages
+	$(MAKE) -j 6 -k test-processes test-serial-processes test-scoped-simulator test-simulator test-histories test-packages
 
 # The timeout of a package is for a machine with two cores.
 GO_TEST := go test -timeout 3h
@@ -30,8 +30,8 @@ GO_TEST := go test -timeout 3h
 HALF_CORE_COUNT = $(shell echo $$(( $$(nproc 2>/dev/null || sysctl -n hw.ncpu) / 2 + 1 )))
 
 # $(call run-sharded,N) is go test with at most N tests in each process, and one process for each core. It appends the
-# time of each process to bin/shards/times.log. GOGC trades memory for time, in the compiler too.
-run-sharded = GOGC=200 $(GO_TEST) -exec '"$(CURDIR)/bin/shard" -slot-directory "$(CURDIR)/bin/shards" -tests-per-process $(1)'
+# time of each process to bin/shards/times.log. Their priority is low, because the tests of nodes take longest.
+run-sharded = nice -n 5 $(GO_TEST) -exec '"$(CURDIR)/bin/shard" -slot-directory "$(CURDIR)/bin/shards" -tests-per-process $(1)'
 
 bin/shard: test/shard/main.go
 	go build -o $@ ./test/shard
@@ -52,8 +52,14 @@ test-histories: bin/shard
 test-scoped-simulator: bin/shard
 	$(call run-sharded,1) -skip OpenScopedHistories $(TESTFLAGS) $(SIMULATOR)/scoped
 
+# A package's parallel tests start only after its serial ones, so this long one has its own process.
+SERIAL_PROCESS_TESTS := NoFileOfAnEncryptedNode
+
 test-processes:
-	$(GO_TEST) -parallel $(HALF_CORE_COUNT) $(TESTFLAGS) ./test/...
+	$(GO_TEST) -parallel $(HALF_CORE_COUNT) -skip $(SERIAL_PROCESS_TESTS) $(TESTFLAGS) ./test/...
+
+test-serial-processes:
+	$(GO_TEST) -run $(SERIAL_PROCESS_TESTS) $(TESTFLAGS) ./test/e2e
 
 # The tests of damage, power loss and full disks again, with every node encrypted.
 test-encrypted: export MESHDB_TEST_ENCRYPTED := 1

@@ -15,7 +15,8 @@ The figures are CPU seconds of one run on a machine with a load average of 130 t
 | Building an earlier release | 215 each | One at a time, again in each run, while scripts held the other slots |
 | 672 scripts | about 1,400; the longest 36 | Eight at a time, and the open ones before the fixed ones |
 | 29 tests of sequential histories, without the race detector | about 300 | With it they take over ten times that: 176 against 15 for `TestPolicyIntentHistories` |
-| A package's tests | 10 to 35 for ten tests of `sql/engine` | One process. Only 95 calls of `t.Parallel` are among that package's 800 tests, so it used about one core. |
+| The scoped fleets, under the race detector | over 1,250 | Five tests in one process |
+| A package's tests | 10 to 98 for ten tests of `sql/engine` | One process. Only 95 calls of `t.Parallel` are among that package's 800 tests, so it used about one core. |
 
 The first guess was that the scripts needed a cheaper tier, since 94 of them take 58% of their time. But all together need under a minute of 32 cores.
 The stages were slow because they left cores idle.
@@ -30,7 +31,9 @@ The stages were slow because they left cores idle.
   during merges, power loss, the scenarios and the scoped fleets keep it, as does the SQL engine's own package.
 - **Releases are cached** by commit and Go version, outside the tree.
 - **Scripts run on half of the cores,** with 250 ports each instead of 1,000. None of the 29 that measure time or memory failed at the load above, so they get no slot of their own.
-- `GOGC` is 400 for the builds and 200 for the sharded tests. Nodes that tests start keep their own setting. Its gain was not measured apart.
+- **No test delays the parallel ones of `test/`.** Go runs a package's serial tests first, and a test with parallel subtests is serial unless it calls `t.Parallel` itself. Twelve lacked that call,
+  and one sets `TMPDIR`, and now has its own process. In the measured run, `test/e2e` was still in its serial tests after 19 minutes. The shards also have a lower priority than these tests.
+- `GOGC` is 400 for the builds. Its gain was not measured apart.
 
 ## Rejected
 
@@ -38,6 +41,7 @@ The stages were slow because they left cores idle.
 - **`t.Parallel` in every test.** Under the race detector, many parallel tests in one process slowed each other down by over ten times, and some tests set the environment.
 - **A `go test -run` command for each shard.** Each would link the test binary again, and concurrent ones would compile it again.
 - **Sharding `test/`.** Its tests are parallel and do their work in other processes, and each shard would build the binary again.
+- **`GOGC=300` for the sharded tests.** Under the race detector, twelve processes had 2.9 to 7.5 GB each, and the run 80 GB. It was stopped for that after 26 minutes, so its figures are incomplete.
 - **`-trimpath` for the releases,** so that the build cache would serve any directory. It would compile all dependencies a second time.
 
 ## A port that another program takes

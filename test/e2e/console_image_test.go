@@ -54,6 +54,7 @@ func (b browser) requireImages(selector string, expected ...int) {
 const currentValuesSelector = ".row-layout > :last-child"
 
 func TestConsoleShowsImagesInRowsAndConflicts(t *testing.T) {
+	t.Parallel()
 	for name, flags := range map[string][]string{"full": nil, "scoped": {"--scope", "east"}} {
 		t.Run(name, func(t *testing.T) {
 			c, east, west := newValueCluster(t)

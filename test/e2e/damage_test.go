@@ -111,6 +111,7 @@ func TestDamageBesideTheStoreIsNeverSilent(t *testing.T) {
 }
 
 func TestSyncThatFindsTheCommitLogDamagedSendsAllRows(t *testing.T) {
+	t.Parallel()
 	for _, kind := range []damagetest.Kind{damagetest.FlipBit, damagetest.ZeroSector} {
 		t.Run(string(kind), func(t *testing.T) {
 			clinic, laptop := startLaptopWithUnsentNotes(t)

@@ -42,6 +42,7 @@ func TestVerifyTellsALostValueFromOneThatHasYetToArrive(t *testing.T) {
 }
 
 func TestBranchOfALaptopKeepsValuesThatTheServersCollect(t *testing.T) {
+	t.Parallel()
 	for name, isServing := range map[string]bool{"sync": false, "lasting link": true} {
 		t.Run(name, func(t *testing.T) {
 			c, east, west := newValueCluster(t)

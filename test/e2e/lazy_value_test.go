@@ -51,6 +51,7 @@ func TestLazyValuesOfAScopedLaptop(t *testing.T) {
 }
 
 func TestLazyValuesInConflictsReachTheServer(t *testing.T) {
+	t.Parallel()
 	for name, flags := range map[string][]string{"full": nil, "scoped": {"--scope", "east"}} {
 		t.Run(name, func(t *testing.T) {
 			c, east, west := newValueCluster(t)

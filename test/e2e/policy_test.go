@@ -19,6 +19,7 @@ func startEditedDocuments(t *testing.T) testNode {
 }
 
 func TestCombineKeepsBothEdits(t *testing.T) {
+	t.Parallel()
 	getID := func(clinic testNode, column string) string {
 		return clinic.runSQL("SELECT id FROM mesh_conflicts WHERE column_name = '" + column + "'")
 	}

@@ -30,6 +30,7 @@ func (n testNode) removeManifests(pattern string) {
 }
 
 func TestBranchMergesAfterARepairOfItsBase(t *testing.T) {
+	t.Parallel()
 	for name, isBranchDamaged := range map[string]bool{"intact branch": false, "damaged branch": true} {
 		t.Run(name, func(t *testing.T) {
 			clinic, laptop := startLaptopWithUnsentNotes(t)

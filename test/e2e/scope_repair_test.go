@@ -35,6 +35,7 @@ func TestRepairRewritesScopedEditsAfterTheOnlyServerIsRestored(t *testing.T) {
 }
 
 func TestRepairRewritesScopedValuesOfAnotherType(t *testing.T) {
+	t.Parallel()
 	const retype = "ALTER TABLE doses MODIFY dose DECIMAL(9,2)"
 	for name, testCase := range map[string]struct{ lostChange, laterChange, expectedConflicts string }{
 		"lost retype":       {retype, "DO 0", "schema"},

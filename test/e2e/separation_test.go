@@ -25,6 +25,7 @@ func startCollidingPatients(t *testing.T) (clinic, laptop testNode, conflictID, 
 }
 
 func TestSeparateGivesEachPatientTheOwnChildren(t *testing.T) {
+	t.Parallel()
 	for name, separate := range map[string]func(clinic testNode, id, version string){
 		"SQL": func(clinic testNode, id, version string) {
 			clinic.runSQL("CALL mesh_resolve('" + id + "', 'separate', '" + version + "', '[20]')")

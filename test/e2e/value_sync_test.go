@@ -139,6 +139,7 @@ func TestValueSyncRequiresThatScopedWriterSuppliedBytes(t *testing.T) {
 
 // The scoped writer's revert references a value that both servers hold already, and only east gets its proof.
 func TestValueSyncReplicatesLaterSuppliers(t *testing.T) {
+	t.Parallel()
 	for name, isWestOffline := range map[string]bool{"announcement": false, "search": true} {
 		t.Run(name, func(t *testing.T) {
 			c, east, west := newValueCluster(t)
@@ -187,6 +188,7 @@ func TestVerifyReportsDamagedAndMissingValues(t *testing.T) {
 }
 
 func TestValueSyncByBundleBackupAndRepair(t *testing.T) {
+	t.Parallel()
 	for name, flags := range map[string][]string{"full": nil, "scoped": {"--scope", "east"}} {
 		t.Run(name, func(t *testing.T) {
 			c, east, west := newValueCluster(t)

@@ -54,6 +54,7 @@ func generatePayment(random *rand.Rand, form []string) []string {
 
 // Each server runs the schedule alone, since InnoDB also locks neighbouring keys. MariaDB confirms the invariant.
 func TestInterleavedPaymentsPayOnce(t *testing.T) {
+	t.Parallel()
 	t.Run("written rows", func(t *testing.T) { runPayments(t, paymentForms) })
 	t.Run("markers", func(t *testing.T) { runPayments(t, markedForms) })
 }

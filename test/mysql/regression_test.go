@@ -76,6 +76,7 @@ func TestKnownQueriesMatchMariaDB(t *testing.T) {
 }
 
 func TestScriptsMatchMariaDB(t *testing.T) {
+	t.Parallel()
 	for _, name := range []string{"reports", "routines", "installers", "fulltext", "view_writes", "functions"} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)
