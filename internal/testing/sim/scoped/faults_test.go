@@ -94,18 +94,31 @@ func (h *faultHistory) reassignLaptop() {
 	}
 }
 
-// runFaultHistory calls extraSteps before each step.
-func runFaultHistory(t *testing.T, seed uint64, hasCrossReferences bool, extraSteps ...func(*faultHistory)) {
+func newFaultHistory(t *testing.T, seed uint64) *faultHistory {
 	h := &faultHistory{workload: newWorkload(t, seed, seed%2 == 0), acknowledged: map[*node][]causal.Dot{}, seenSteps: map[string][]string{}, backups: map[*node]*vfs.MemFS{}}
 	h.fleet = newFleet(t, seed, true, false, h.workload.getTime)
+	return h
+}
+
+// runFaultHistory calls extraSteps before each step.
+func runFaultHistory(t *testing.T, seed uint64, hasCrossReferences bool, extraSteps ...func(*faultHistory)) {
+	h := newFaultHistory(t, seed)
 	if hasCrossReferences {
 		h.addCrossReferences(h.fleet)
 	}
-	for h.step = 1; h.step <= stepCount; h.step++ {
+	h.runSteps(func() {
 		for _, runExtraStep := range extraSteps {
 			runExtraStep(h)
 		}
 		h.runStep()
+	})
+	h.requireConvergence()
+}
+
+// runSteps checks the links and the scoped nodes after each call of runStep, and finally cuts all links.
+func (h *faultHistory) runSteps(runStep func()) {
+	for h.step = 1; h.step <= stepCount; h.step++ {
+		runStep()
 		h.Run(time.Duration(h.random.IntN(1<<h.random.IntN(13))) * time.Millisecond)
 		h.logWatchedRecords(h.fleet, "scoped")
 		h.checkLinks()
@@ -115,6 +128,10 @@ func runFaultHistory(t *testing.T, seed uint64, hasCrossReferences bool, extraSt
 		end.Cut()
 	}
 	h.Run(time.Minute)
+}
+
+// requireConvergence syncs every node with the first server, and requires equal full nodes, each scope's projection and every acknowledged commit.
+func (h *faultHistory) requireConvergence() {
 	h.syncAll()
 	h.logWatchedRecords(h.fleet, "scoped")
 	h.checkLaptops()
@@ -122,10 +139,10 @@ func runFaultHistory(t *testing.T, seed uint64, hasCrossReferences bool, extraSt
 		storetest.RequireConverged(h.servers[0].Node, server.Node)
 	}
 	for _, n := range h.listNodes() {
-		require.True(t, h.servers[0].GetGraph().CoversAll(h.acknowledged[n]), "a commit of %s is lost", n)
+		require.True(h.t, h.servers[0].GetGraph().CoversAll(h.acknowledged[n]), "a commit of %s is lost", n)
 	}
 	for _, laptop := range h.laptops {
-		scopetest.RequireScope(t, laptop.Node, h.servers[0].Node, h.servers[0].replica.Authority)
+		scopetest.RequireScope(h.t, laptop.Node, h.servers[0].Node, h.servers[0].replica.Authority)
 	}
 }
 
@@ -135,9 +152,26 @@ func (h *faultHistory) runStep() {
 	case draw < 60:
 		h.runStatement(n, draw)
 	case draw < 85 && n != other:
-		path := replicationtest.Path{Delay: time.Duration(h.random.IntN(100)) * time.Millisecond, BytesPerSecond: 4000 << h.random.IntN(9)}
-		h.logStep(n, "link to %s", other)
-		h.links = append(h.links, n.openLink(other, path, h.random.IntN(8) > 0))
+		path := h.drawPath()
+		h.addLink(n, other, path, h.random.IntN(8) > 0)
+	default:
+		h.injectFault(n, draw)
+	}
+}
+
+func (h *faultHistory) drawPath() replicationtest.Path {
+	return replicationtest.Path{Delay: time.Duration(h.random.IntN(100)) * time.Millisecond, BytesPerSecond: 4000 << h.random.IntN(9)}
+}
+
+func (h *faultHistory) addLink(n, other *node, path replicationtest.Path, isOneShot bool) *replicationtest.End {
+	h.logStep(n, "link to %s", other)
+	h.links = append(h.links, n.openLink(other, path, isOneShot))
+	return h.links[len(h.links)-1]
+}
+
+// injectFault takes a draw from 85 up to 100.
+func (h *faultHistory) injectFault(n *node, draw int) {
+	switch {
 	case draw < 92 && len(h.links) > 0:
 		chooseItem(h.workload, h.links...).Cut()
 	case draw < 94:

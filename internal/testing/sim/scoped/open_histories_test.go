@@ -14,6 +14,8 @@ func TestOpenScopedHistoriesStillFail(t *testing.T) {
 	requireFailures(t, "TestScopedAndFullLaptopsGiveEqualResults", `only in the scoped fleet: foreign_key\|results\|\[1144\]`, 550136)
 	requireFailures(t, "TestScopedAndFullLaptopsGiveEqualResults", `only in the scoped fleet: foreign_key\|results\|\[1217\]`, 950391)
 	requireFailures(t, "TestScopedAndFullLaptopsGiveEqualResults", `does not contain "visits\|\[1064\]"`, 950164)
+	// journal/scoped-servers.md
+	requireFailures(t, "TestClinicSyncSucceeds", "cannot be compared", 1_000_001, 2_000_001)
 }
 
 func requireFailures(t *testing.T, testName, outputPattern string, seeds ...int) {
