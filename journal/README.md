@@ -36,6 +36,7 @@ their entry; [Performance](../docs/reference/performance.md) has the current one
 - [One faulty laptop among healthy ones](faulty-peers.md)
 - [Lost commits, progress and the view of the fleet](sync-status.md)
 - [How a scoped node syncs](scoped-sync.md)
+- [Scoped servers: the checks before the feature](scoped-servers.md)
 - [Membership: certificates that no clock judges](membership.md)
 - [Accounts that a stolen laptop cannot change](signed-accounts.md)
 - [Changing one's own password on a laptop](own-password.md)
