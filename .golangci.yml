@@ -11,6 +11,8 @@ linters:
       forbid:
         - pattern: ^pebble\.(Sync|WriteOptions)$
           msg: Pebble's syncs do not reach the disk; use kv.DB.CommitDurably or SyncLog
+        - pattern: ^(pebble\.Batch\.Commit|(pebble|kv)\.DB\.(Apply.*|Set|Merge|Delete.*|SingleDelete|RangeKey.*|Ingest.*|Excise))$
+          msg: the write would bypass the lookup caches; use kv.DB.CommitBatch or kv.Ingestion
         - pattern: ^store\.Store\.GetDatabase$
           msg: outside tests, use a method of store.Store, or store.Ingest
   exclusions:

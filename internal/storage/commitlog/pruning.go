@@ -82,7 +82,7 @@ func (l *Log) editLog(ctx context.Context, writer disk.Writer, edit func(*pebble
 	if err := l.database.Disk.CheckBatch(writer, batch); err != nil {
 		return err
 	}
-	if err := batch.Commit(pebble.NoSync); err != nil {
+	if err := l.database.CommitBatch(batch); err != nil {
 		return err
 	}
 	return ctx.Err()

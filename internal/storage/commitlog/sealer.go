@@ -140,7 +140,7 @@ func (l *Log) combineEntries(source kv.State, positions []uint64, sealedEnd uint
 	if err := l.database.Disk.CheckBatch(disk.WriterCommit, batch); err != nil {
 		return err
 	}
-	return batch.Commit(pebble.NoSync)
+	return l.database.CommitBatch(batch)
 }
 
 // rewriteEntries replaces the entries at the sorted positions with one at the last of them.

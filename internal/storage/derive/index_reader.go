@@ -21,9 +21,10 @@ type IndexReader struct {
 	isUniqueKey, isWholeKey bool
 }
 
+// NewIndexReader returns a reader whose Cursor is one of kv.State.NewProbeCursor.
 func NewIndexReader(source State, table *schema.Table, index *schema.Index, columnCount int) *IndexReader {
 	isUniqueKey := index.Unique && columnCount == len(index.Positions)
-	return &IndexReader{source.NewCursor(kv.GetIndexSpace(table, index)), table, index, isUniqueKey, isUniqueKey && index == table.Primary}
+	return &IndexReader{source.NewProbeCursor(kv.GetIndexSpace(table, index)), table, index, isUniqueKey, isUniqueKey && index == table.Primary}
 }
 
 func (r *IndexReader) FindRows(prefix []byte) iter.Seq[[]byte] {

@@ -146,7 +146,11 @@ func foldOperations(updater *RowUpdater, operations []stampedOperation) error {
 			}
 		}
 	}
+	getKey, unprefetchedCount := func(index int) []byte { return getOperationKey(pending[index].encoded) }, len(pending)
 	for updater.unfolded = pending; len(pending) > 0; updater.unfolded = pending {
+		if len(pending) <= unprefetchedCount {
+			unprefetchedCount = len(pending) - updater.base.PrefetchLookups(kv.GetRowSpace(updater.Table.ID), len(pending), getKey)
+		}
 		if err := updater.EditRow(getOperationKey(pending[0].encoded), applyToRow); err != nil {
 			return err
 		}

@@ -19,6 +19,9 @@ const (
 // CompactRange returns the disk space of what was deleted or overwritten between two Pebble keys. What an
 // older view still reads stays until Pebble next compacts it, and so does all of it if the disk is too full.
 func (d *DB) CompactRange(ctx context.Context, lower, upper []byte) error {
+	if err := d.removeRowFile(); err != nil {
+		return err
+	}
 	d.releasedSnapshots.closeSnapshots()
 	select {
 	case <-d.Disk.BackgroundWriteFailed:

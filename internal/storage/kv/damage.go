@@ -80,22 +80,14 @@ func (d *DB) checkOpenedFiles() error {
 	return nil
 }
 
-// listTables replaces DB.SSTables, which fails if a file is missing.
 func (d *DB) listTables() (tables []pebble.SSTableInfo, _ error) {
-	version := d.DebugCurrentVersion()
-	// An iterator keeps the current version valid.
-	holder, err := d.NewIter(nil)
+	pinned, release, err := d.pinTables()
 	if err != nil {
 		return nil, err
 	}
-	defer holder.Close()
-	if d.DebugCurrentVersion() != version {
-		return d.listTables()
-	}
-	for level := range version.Levels {
-		for table := range version.Levels[level].All() {
-			tables = append(tables, pebble.SSTableInfo{TableInfo: table.TableInfo(), Virtual: table.Virtual, BackingSSTNum: table.TableBacking.DiskFileNum})
-		}
+	defer release()
+	for _, table := range pinned {
+		tables = append(tables, table.SSTableInfo)
 	}
 	return tables, nil
 }

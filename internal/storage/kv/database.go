@@ -35,6 +35,8 @@ type DB struct {
 	writerOptions       sstable.WriterOptions
 	rows                rowCache
 	resident            residentRows
+	lookups             *lookupCaches // nil without a budget
+	largeMergeCount     atomic.Int32
 	emptyRanges         EmptyRanges
 	releasedSnapshots   snapshotCloser
 	nextStagingID       atomic.Uint64
@@ -77,6 +79,11 @@ func Open(options Options, closed <-chan struct{}) (*DB, error) {
 		d.resident.cacheBytes = int(options.CacheBytes)
 	}
 	d.minPartitionedBytes, pebbleOptions.Experimental.SpanPolicyFunc = defaultMinPartitionedBytes, d.findPartitionEnd
+	d.lookups = newLookupCaches(d)
+	pebbleOptions.AddEventListener(pebble.EventListener{
+		CompactionEnd: func(pebble.CompactionInfo) { d.lookups.requestMaintenance() },
+		FlushEnd:      func(pebble.FlushInfo) { d.lookups.requestMaintenance() },
+	})
 	// By default Pebble ends the process and prints row keys. The read fails either way, and a node that stays up
 	// can still repair itself and send its commits.
 	pebbleOptions.EventListener.DataCorruption = func(info pebble.DataCorruptionInfo) { d.reportReadFailure(info.Path) }
@@ -115,6 +122,7 @@ func (d *DB) hasDiskRoom() bool { return d.Disk.CheckSpace(disk.WriterCommit, 0)
 func (d *DB) Close() error {
 	const flushTimeout = 5 * time.Second
 	d.Disk.Compactions.Unregister()
+	d.lookups.close()
 	d.resident.dropTables()
 	d.resident.running.Wait()
 	d.releasedSnapshots.closeSnapshots()
@@ -123,6 +131,7 @@ func (d *DB) Close() error {
 		defer cancel()
 		_ = d.flushMemTable(ctx) // the log still holds what is not flushed
 	}
+	d.lookups.saveBeforeClose()
 	d.Disk.ResumeLogSyncs()
 	return errors.Join(d.DB.Close(), d.Disk.Close())
 }

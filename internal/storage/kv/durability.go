@@ -28,7 +28,7 @@ func (d *DB) SyncLog() {
 
 // CommitDurably commits batch, and returns once it is durable.
 func (d *DB) CommitDurably(batch *pebble.Batch) error {
-	err := batch.Commit(pebble.NoSync)
+	err := d.CommitBatch(batch)
 	if err == nil {
 		d.SyncLog()
 	}
@@ -37,10 +37,9 @@ func (d *DB) CommitDurably(batch *pebble.Batch) error {
 
 // WriteDurably is CommitDurably for one key. A nil value deletes it.
 func (d *DB) WriteDurably(fullKey, value []byte) error {
-	batch := d.NewBatch()
-	defer batch.Close()
-	if err := WriteOrDelete(batch, fullKey, value); err != nil {
-		return err
+	err := d.writeKey(fullKey, value)
+	if err == nil {
+		d.SyncLog()
 	}
-	return d.CommitDurably(batch)
+	return err
 }

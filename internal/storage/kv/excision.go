@@ -67,8 +67,9 @@ func (d *DB) StartRebuild(group Group) error {
 // RemoveFaults deletes the keys of faults without reading them, and starts the rebuild of their groups. The caller
 // excludes writers.
 func (d *DB) RemoveFaults(ctx context.Context, faults []damage.TableFault) error {
+	var ranges []pebble.KeyRange
 	for _, fault := range faults {
-		if !IsDerived(fault.Keys) {
+		if ranges = append(ranges, fault.Keys); !IsDerived(fault.Keys) {
 			if err := d.Options.getDirectory().PreserveFiles(fault.File); err != nil {
 				return err
 			}
@@ -77,26 +78,26 @@ func (d *DB) RemoveFaults(ctx context.Context, faults []damage.TableFault) error
 			return err
 		}
 	}
-	for _, keys := range mergeRanges(faults) {
-		if err := d.Excise(ctx, keys); err != nil {
+	// An excision reads the entries beside its range, which must not be those of another fault.
+	for _, keys := range mergeRanges(ranges) {
+		if err := d.exciseRange(ctx, keys); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// mergeRanges returns the union of the keys of faults. An excision reads the entries beside its range, which must
-// not be those of another fault.
-func mergeRanges(faults []damage.TableFault) (ranges []pebble.KeyRange) {
-	compareStarts := func(left, right damage.TableFault) int { return bytes.Compare(left.Keys.Start, right.Keys.Start) }
-	for _, fault := range slices.SortedFunc(slices.Values(faults), compareStarts) {
-		if last := len(ranges) - 1; last < 0 || bytes.Compare(fault.Keys.Start, ranges[last].End) > 0 {
-			ranges = append(ranges, fault.Keys)
-		} else if bytes.Compare(fault.Keys.End, ranges[last].End) > 0 {
-			ranges[last].End = fault.Keys.End
+// mergeRanges returns the union of ranges, in ascending order.
+func mergeRanges(ranges []pebble.KeyRange) (merged []pebble.KeyRange) {
+	compareStarts := func(left, right pebble.KeyRange) int { return bytes.Compare(left.Start, right.Start) }
+	for _, keys := range slices.SortedFunc(slices.Values(ranges), compareStarts) {
+		if last := len(merged) - 1; last < 0 || bytes.Compare(keys.Start, merged[last].End) > 0 {
+			merged = append(merged, keys)
+		} else if bytes.Compare(keys.End, merged[last].End) > 0 {
+			merged[last].End = keys.End
 		}
 	}
-	return ranges
+	return merged
 }
 
 // LoadPendingRebuilds finds the rebuilds that a crash has interrupted. It precedes the first NewCheckedSnapshot.
@@ -132,7 +133,8 @@ func (d *DB) FinishRebuild(group Group) error {
 func (d *DB) NewCheckedSnapshot() pebble.Reader {
 	number := d.snapshotCount.Add(1)
 	d.resident.startLoads(d.DB, number)
-	return &checkedSnapshot{d.NewSnapshot(), d, number}
+	snapshot, version := d.newVersionedSnapshot()
+	return &checkedSnapshot{snapshot, d, number, version}
 }
 
 // checkedSnapshot checks after each read, or after an iterator has pinned its tables.
@@ -140,6 +142,7 @@ type checkedSnapshot struct {
 	*pebble.Snapshot
 	database *DB
 	number   uint64
+	version  uint64 // of the lookup caches
 }
 
 func (s *checkedSnapshot) isComplete(key []byte) bool {

@@ -1,7 +1,6 @@
 package kv
 
 import (
-	"context"
 	"errors"
 	"fmt"
 
@@ -117,7 +116,7 @@ func (g *Ingestion) storeRedoBatch(batch *pebble.Batch) error {
 		return g.addRedoTable(batch.Repr())
 	}
 	// The deletion makes the tables overlap the memtable. Pebble then only logs their names, and leaves the manifest to the flush.
-	return errors.Join(g.Database.Delete(redoKey, pebble.NoSync), g.Database.Set(redoBatchKey, batch.Repr(), pebble.NoSync))
+	return errors.Join(g.Database.writeKey(redoKey, nil), g.Database.writeKey(redoBatchKey, batch.Repr()))
 }
 
 // Commit writes the tables and then batch. A crash keeps both or neither, and SyncLog makes them durable. The caller holds the write lock.
@@ -128,48 +127,49 @@ func (g *Ingestion) Commit(batch *pebble.Batch) error {
 		return err
 	}
 	d.resident.recordIngestion(d.snapshotCount.Load()+1, g)
-	err := d.Ingest(context.Background(), g.Paths)
+	err := d.ingestTables(g.Paths)
 	if err == nil {
 		g.Paths = nil
 	} else if stored, readErr := GetValue(d, redoKey); stored == nil && readErr == nil {
-		return errors.Join(err, d.Delete(redoBatchKey, pebble.NoSync))
+		return errors.Join(err, d.writeKey(redoBatchKey, nil))
 	}
-	if err := completeIngestion(batch); err != nil {
+	if err := d.completeIngestion(batch); err != nil {
 		// Pebble now holds a state that no commit set produces. Only recovery may continue from it.
 		disk.StopProcess(fmt.Errorf("completing an ingestion: %w", err))
 	}
 	return nil
 }
 
-func completeIngestion(batch *pebble.Batch) error {
+func (d *DB) completeIngestion(batch *pebble.Batch) error {
 	if err := errors.Join(batch.Delete(redoKey, nil), batch.Delete(redoBatchKey, nil)); err != nil {
 		return err
 	}
-	return batch.Commit(pebble.NoSync)
+	return d.CommitBatch(batch)
 }
 
 // recoverIngestion completes an ingestion that a crash interrupted, or deletes its batch if it has added no table.
-func recoverIngestion(database *pebble.DB) error {
-	marker, markerErr := GetValue(database, redoKey)
-	redo, redoErr := GetValue(database, redoBatchKey)
+func (d *DB) recoverIngestion() error {
+	marker, markerErr := GetValue(d, redoKey)
+	redo, redoErr := GetValue(d, redoBatchKey)
 	switch err := errors.Join(markerErr, redoErr); {
 	case err != nil || marker == nil && redo == nil:
 		return err
 	case marker == nil:
-		return database.Delete(redoBatchKey, pebble.NoSync)
+		return d.writeKey(redoBatchKey, nil)
 	case len(marker) > 1:
 		redo = marker
 	}
-	batch := database.NewBatch()
+	batch := d.NewBatch()
 	defer batch.Close()
 	if err := batch.SetRepr(redo); err != nil {
 		return MarkCorrupt(err)
 	}
-	return completeIngestion(batch)
+	return d.completeIngestion(batch)
 }
 
 // RemoveFiles deletes the tables unless Pebble took them. Open removes any that this leaves.
 func (g *Ingestion) RemoveFiles() {
+	g.Database.lookups.forgetTables(g.Paths)
 	for _, path := range g.Paths {
 		_ = g.Database.Options.FileSystem.Remove(path)
 	}
@@ -177,7 +177,7 @@ func (g *Ingestion) RemoveFiles() {
 
 // RecoverStaging completes an interrupted ingestion, and empties the staging directory. It precedes every read.
 func (d *DB) RecoverStaging() error {
-	if err := recoverIngestion(d.DB); err != nil {
+	if err := d.recoverIngestion(); err != nil {
 		return err
 	}
 	fileSystem := d.Options.FileSystem

@@ -33,7 +33,7 @@ const (
 	maxOpenFileCount = 1000
 )
 
-// Options configures a database. Every field but CacheOwner is required.
+// Options configures a database. CacheOwner and LookupCacheBytes are optional.
 type Options struct {
 	Directory  string
 	FileSystem vfs.FS
@@ -42,6 +42,15 @@ type Options struct {
 	CacheBytes int64
 	// CacheOwner, unless it is nil, is the open database whose block cache this one uses.
 	CacheOwner *DB
+	// LookupCacheBytes bounds the memory of the key filter and the working set. By default only a server has them, in up to half as much as its block cache.
+	LookupCacheBytes int64
+}
+
+func (o Options) getLookupCacheBytes() int64 {
+	if o.LookupCacheBytes == 0 && o.isServer() && o.CacheOwner == nil {
+		return o.CacheBytes / 2
+	}
+	return o.LookupCacheBytes
 }
 
 func (o Options) isServer() bool { return o.CacheBytes >= minServerCacheBytes }

@@ -13,6 +13,25 @@ func PrefetchAhead[T any](items []T, index int, getBytes func(*T) []byte) {
 	}
 }
 
+// PrefetchLookups speeds up the lookups of the first rows among count, and returns how many it has covered.
+func (s State) PrefetchLookups(target Space, count int, getKey func(index int) []byte) (coveredCount int) {
+	checked, isChecked := s.Snapshot.(*checkedSnapshot)
+	if !isChecked || checked.database.lookups == nil {
+		return count
+	}
+	filter := checked.database.lookups.completeFilter.Load()
+	if filter == nil {
+		return count
+	}
+	var storage [prefetchCount]uint64
+	hashes := storage[:min(count, prefetchCount)]
+	for index := range hashes {
+		hashes[index] = hashKey(target, getKey(index))
+	}
+	filter.prefetchBlocks(hashes)
+	return len(hashes)
+}
+
 func prefetchItems[T any](items []T, getBytes func(*T) []byte) {
 	var sum byte
 	for index := range items[:min(len(items), prefetchCount)] {

@@ -66,8 +66,11 @@ func (r *residentRows) getTables() map[uint64]*residentTable {
 func lookupResidentRow(reader pebble.Reader, target Space, key []byte) (value []byte, isKnown bool) {
 	if checked, isChecked := reader.(*checkedSnapshot); isChecked && target.Kind == KindRow {
 		if table := checked.database.resident.getTables()[target.ID]; table != nil {
-			return table.lookupRow(checked.number, key)
+			if value, isKnown = table.lookupRow(checked.number, key); isKnown {
+				return value, true
+			}
 		}
+		return checked.database.lookups.lookupRow(checked.version, target, key)
 	}
 	return nil, false
 }

@@ -2,7 +2,6 @@ package kv
 
 import (
 	"bytes"
-	"context"
 	"errors"
 	"sort"
 
@@ -81,18 +80,9 @@ func (r *spillReader) setWrite(key pebble.InternalKey, value []byte) bool {
 	return true
 }
 
-func (r *spillReader) openTable(path string) error {
-	file, err := r.database.Options.FileSystem.Open(path)
-	if err != nil {
+func (r *spillReader) openTable(path string) (err error) {
+	if r.table, err = r.database.openTable(path); err != nil {
 		return err
-	}
-	readable, err := sstable.NewSimpleReadable(file)
-	if err == nil {
-		options := sstable.ReaderOptions{KeySchemas: sstable.MakeKeySchemas(r.database.writerOptions.KeySchema)}
-		r.table, err = sstable.NewReader(context.Background(), readable, options)
-	}
-	if err != nil {
-		return errors.Join(err, file.Close())
 	}
 	lower, upper := r.target.GetBounds()
 	r.iterator, err = r.table.NewIter(sstable.NoTransforms, lower, upper, sstable.AssertNoBlobHandles)

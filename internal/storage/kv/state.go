@@ -43,7 +43,10 @@ func GetValue(reader pebble.Reader, fullKey []byte) ([]byte, error) {
 	if cache == nil {
 		return readValue(reader, fullKey)
 	}
-	if value, isCached := cache.appendRow(nil, snapshot, fullKey); isCached {
+	target, key, _ := splitFullKey(fullKey)
+	if value, isKnown := lookupResidentRow(reader, target, key); isKnown {
+		return bytes.Clone(value), nil
+	} else if value, isCached := cache.appendRow(nil, snapshot, fullKey); isCached {
 		return value, nil
 	}
 	value, err := readValue(reader, fullKey)

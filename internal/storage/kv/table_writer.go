@@ -36,6 +36,8 @@ type TableWriter struct {
 	writer  *sstable.Writer
 	fullKey []byte
 	Ranges  []StagedRange
+	lookups *lookupCaches
+	staged  *stagedKeys
 }
 
 func (g *Ingestion) createTable(path string, hasRows bool) (*TableWriter, error) {
@@ -51,8 +53,8 @@ func (g *Ingestion) createTable(path string, hasRows bool) (*TableWriter, error)
 	if err != nil {
 		return nil, err
 	}
-	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: tableBytesPerSync})
-	return &TableWriter{path: path, writer: sstable.NewWriter(&tableFile{file, bufio.NewWriterSize(file, tableBytesPerSync)}, options)}, nil
+	lookups := g.Database.lookups
+	return &TableWriter{path: path, writer: sstable.NewWriter(newTableFile(file), options), lookups: lookups, staged: lookups.startTable(path)}, nil
 }
 
 // writeTable writes a whole table.
@@ -80,6 +82,7 @@ func (w *TableWriter) AddPart(part TablePart) (err error) {
 	current := &w.Ranges[len(w.Ranges)-1]
 	current.lastKey = append(current.lastKey[:0], part.Source.GetKey(part.Entries[len(part.Entries)-1])...)
 	current.EntryCount += len(part.Entries)
+	w.lookups.stagePart(w.staged, part)
 	w.fullKey = part.Target.AppendKey(w.fullKey[:0], nil)
 	for _, written := range part.Entries {
 		key, value := part.Source.GetKey(written), part.Source.GetValue(written)
@@ -102,6 +105,11 @@ func (w *TableWriter) Close() error { return w.writer.Close() }
 type tableFile struct {
 	file   vfs.File
 	buffer *bufio.Writer
+}
+
+func newTableFile(file vfs.File) *tableFile {
+	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: tableBytesPerSync})
+	return &tableFile{file, bufio.NewWriterSize(file, tableBytesPerSync)}
 }
 
 func (f *tableFile) Write(data []byte) error {

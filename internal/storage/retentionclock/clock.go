@@ -11,8 +11,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"meshdb/internal/base/wire"
 	"meshdb/internal/model/causal"
 	"meshdb/internal/storage/disk"
@@ -106,7 +104,7 @@ func (c *Clock) RecordArrivals(now time.Time) error {
 		ages, err = append(ages, age), errors.Join(err, batch.Set(getArrivalKey(age), appendArrivalTime(causal.AppendDots(nil, vector), now), nil))
 	}
 	if err == nil {
-		err = batch.Commit(pebble.NoSync)
+		err = c.database.CommitBatch(batch)
 	}
 	if err == nil {
 		c.ages, c.lastVector = ages, vector

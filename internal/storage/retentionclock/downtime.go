@@ -85,7 +85,7 @@ func (c *Clock) ObserveUptime(reading UptimeReading, now time.Time) error {
 	observed.age += downtime
 	observations = append(observations[max(0, len(observations)+1-maxObservationCount):], observed)
 	if err = errors.Join(err, batch.Set(kv.AgeKey, encodeAge(observed.age, observations), nil)); err == nil {
-		err = batch.Commit(pebble.NoSync)
+		err = c.database.CommitBatch(batch)
 	}
 	if err == nil {
 		c.offset.Add(int64(downtime))

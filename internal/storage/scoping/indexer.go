@@ -81,6 +81,7 @@ func OpenIndexer(source *store.Store, getDefinitions func() (*scope.Definitions,
 	}
 	x.runLater(startDelay, x.refreshPeriodically)
 	x.runLater(0, x.routeLargeWrites)
+	source.SelectWorkingSet(x.listIndexedKeys)
 	return x
 }
 

@@ -60,13 +60,14 @@ func (s *Store) WriteScopeIndex(ctx context.Context, writes kv.Layer) error {
 	} else if err := s.database.Disk.CheckSpace(disk.WriterScopeExport, byteCount); err != nil {
 		return err
 	}
+	defer s.countWorkingSetChanges(nil, writes)
 	batch := s.database.NewBatch()
 	defer batch.Close()
 	if entryCount <= s.options.MaxBatchEntryCount && byteCount <= maxBatchByteCount {
 		if err := cmp.Or(writes.WriteTo(batch), s.database.Disk.CheckBatch(disk.WriterMaintenance, batch)); err != nil {
 			return err
 		}
-		return batch.Commit(pebble.NoSync)
+		return s.database.CommitBatch(batch)
 	}
 	// In the write-ahead log, so many entries would delay the fsyncs of local commits.
 	tables := &kv.Ingestion{Database: s.database, IsUncompressed: true}
@@ -87,6 +88,7 @@ func (s *Store) SyncScopeIndex() { s.database.SyncLog() }
 
 // DeleteScopeIndex empties the spaces in cleared and applies writes, atomically and durably.
 func (s *Store) DeleteScopeIndex(cleared []kv.Space, writes kv.Layer) error {
+	defer s.countWorkingSetChanges(cleared, writes)
 	return s.commitDurably(func(batch *pebble.Batch) (err error) {
 		for _, target := range cleared {
 			err = errors.Join(err, target.DeleteAll(batch))

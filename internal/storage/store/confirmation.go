@@ -101,7 +101,7 @@ func (s *Store) Confirm(coverage causal.Set) error {
 	if batch.Empty() {
 		return nil
 	}
-	return batch.Commit(pebble.NoSync)
+	return s.database.CommitBatch(batch)
 }
 
 // ListUnconfirmed returns the commits written on this disk that no other node has confirmed.

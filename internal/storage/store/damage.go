@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"meshdb/internal/base/concurrent"
 	"meshdb/internal/model/commit"
 	"meshdb/internal/model/schema"
@@ -206,7 +204,7 @@ func (s *Store) rebuildLogLocked(ctx context.Context, hasAllCommits bool) (prune
 	if err != nil {
 		return 0, err
 	}
-	if err := batch.Commit(pebble.NoSync); err != nil {
+	if err := s.database.CommitBatch(batch); err != nil {
 		return 0, err
 	}
 	if hasAllCommits {

@@ -5,8 +5,6 @@ import (
 	"errors"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"meshdb/internal/model/causal"
 	"meshdb/internal/model/commit"
 	"meshdb/internal/storage/derive"
@@ -54,9 +52,9 @@ func (s *Store) removeDeletionMarkers(ctx context.Context, table commit.TableID,
 			}
 		}
 		if isCompacted, err = true, batch.Delete(markers.Target.GetKey(markers.GetKey()), nil); batch.Len() >= maxMarkerBatchBytes {
-			err = errors.Join(err, batch.Commit(pebble.NoSync), ctx.Err())
+			err = errors.Join(err, s.database.CommitBatch(batch), ctx.Err())
 			batch.Reset()
 		}
 	}
-	return errors.Join(err, batch.Commit(pebble.NoSync))
+	return errors.Join(err, s.database.CommitBatch(batch))
 }

@@ -66,6 +66,8 @@ type Options struct {
 	// StepBytes scales the steps of a collection, a state sync and a large merge, and so their memory. It can only be
 	// below the default.
 	StepBytes int
+	// LookupCacheBytes is that of kv.Options.
+	LookupCacheBytes int64
 	// MaxRequestBytes bounds the memory of one listing, resolution, revert or branch merge.
 	MaxRequestBytes int
 	// MinDeferredWeight is the number of operations from which a state sync over a link sends the log after the join.
@@ -75,7 +77,7 @@ type Options struct {
 	BeforeInstall func()
 	// SaveChanges lets the change feed of a scoped store continue across downloads. It can be nil.
 	SaveChanges ChangeSaver
-	// DisableBackgroundWork leaves SealLog and RecordArrivals to the caller, and all of a join to ApplySnapshot.
+	// DisableBackgroundWork leaves SealLog, RecordArrivals and MaintainLookupCaches to the caller, and all of a join to ApplySnapshot.
 	DisableBackgroundWork bool
 }
 

@@ -93,7 +93,7 @@ func (s *Store) commitLocked(batch *pebble.Batch, tables *kv.Ingestion, admitted
 		return err
 	}
 	if ingested == nil {
-		err = batch.Commit(pebble.NoSync)
+		err = s.database.CommitBatch(batch)
 	} else {
 		err = disk.MarkFull(tables.Commit(batch))
 	}

@@ -111,7 +111,7 @@ func (s *Store) SetLocal(key string, value []byte, isDurable bool) error {
 	if isDurable {
 		return s.database.CommitDurably(batch)
 	}
-	return batch.Commit(pebble.NoSync)
+	return s.database.CommitBatch(batch)
 }
 
 // SetLocalBeforeCommit is SetLocal for a value that must be durable no later than the store's next commit. It takes no fsync.

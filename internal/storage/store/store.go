@@ -109,6 +109,7 @@ func openOnce(options Options) (*Store, error) {
 	ctx, cancel := context.WithCancel(context.Background())
 	database, err := kv.Open(kv.Options{
 		Directory: options.Directory, FileSystem: options.FileSystem, Logger: options.Logger, CacheBytes: options.CacheBytes, CacheOwner: options.getCacheOwner(),
+		LookupCacheBytes: options.LookupCacheBytes,
 	}, ctx.Done())
 	if err != nil {
 		cancel()
@@ -130,6 +131,7 @@ func openOnce(options Options) (*Store, error) {
 		}
 	}
 	if !options.DisableBackgroundWork {
+		database.StartLookupMaintenance()
 		s.background.Go(func() { s.runSealer(ctx) })
 		s.background.Go(func() { s.runRepairs(ctx) })
 		s.background.Go(func() { s.runAgeClock(ctx) })

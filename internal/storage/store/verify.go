@@ -1,7 +1,9 @@
 package store
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 
@@ -80,8 +82,8 @@ func (v *View) Verify(ctx context.Context, reportProgress func(doneRowCount, tot
 		report.CommitCount += part.CommitCount
 		report.Problems = append(report.Problems, part.Problems...)
 	}
-	err = report.addFailure("conflict IDs", v.verifyConflictIDs(&report))
-	return report, err
+	err = errors.Join(report.addFailure("conflict IDs", v.verifyConflictIDs(&report)), report.addFailure("lookup caches", kv.VerifyLookupCaches(ctx, v.state.Snapshot)))
+	return report, cmp.Or(ctx.Err(), err)
 }
 
 // keySetDigest identifies a set of keys, whatever their order.

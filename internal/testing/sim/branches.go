@@ -83,7 +83,7 @@ func (n *node) runOnBranch(run func(*replica)) {
 	handle, err := n.getBranches().Acquire(branchName)
 	require.NoError(n.t, err)
 	defer handle.Release()
-	opened := &replica{&storetest.Node{Store: handle.GetStore()}, n.cluster, n.label + "@" + branchName, n.branch.durable, nil}
+	opened := &replica{&storetest.Node{Store: handle.GetStore()}, n.cluster, n.label + "@" + branchName, n.branch.durable, nil, 0}
 	opened.checkState()
 	run(opened)
 	n.branch.durable = opened.durable

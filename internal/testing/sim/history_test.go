@@ -19,6 +19,7 @@ func TestHistories(t *testing.T) {
 		"resolution of delete by restore", "schema conflict",
 		"state sync over a link into an empty node", "state sync that continued an interrupted one", "rows sent in place of retained commits",
 		"backfill of row history", "backfill of the log", "earlier state", "change in the feed", "encrypted disk",
+		"maintenance of the lookup caches",
 	}
 	runSeeds(t, 16, expectedPaths, func(t testing.TB, seed uint64) PathCounts { return RunHistory(t, seed).Paths })
 }

@@ -52,6 +52,7 @@ func (c *cluster) addNode(name string, disk *vfs.MemFS) *node {
 		options.MaxGroupedRowCount = chooseItem(c.random, smallCommitRowCount, 0)
 		options.MinDeferredWeight = minDeferredWeight
 		options.StepBytes = stepBytes
+		options.LookupCacheBytes = []int64{64 << 10, 4 << 10, 0, 64 << 10}[len(c.nodes)%4]
 		options.Logger = slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelError}))
 		options.BeforeInstall = n.runInsideMergeJob
 	})

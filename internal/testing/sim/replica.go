@@ -21,6 +21,8 @@ type replica struct {
 	// durable holds the commits that the disk has shown or acknowledged.
 	durable causal.Coverage
 	shown   []shownState
+	// checkCount is that of checkLookupCaches.
+	checkCount int
 }
 
 func (r *replica) logStep(format string, arguments ...any) {
@@ -29,6 +31,7 @@ func (r *replica) logStep(format string, arguments ...any) {
 
 // checkState records the replica's new commits, and checks the promises.
 func (r *replica) checkState() {
+	r.checkLookupCaches()
 	r.checkPast()
 	if r.skipsReference {
 		r.durable = getCoverage(r.Store)
