@@ -55,7 +55,7 @@ Run "meshdb demo" for a tour.`,
 	addGroup(root, "History", newLogCommand(), newShowCommand(), newDiffCommand(), newHistoryCommand(), newChangesCommand(), newRevertCommand(),
 		newReviewCommand(), newMarkReviewedCommand(), newConflictsCommand(), newResolveCommand(), newPolicyCommand(), newBranchCommand(), newMergeCommand())
 	addGroup(root, "Maintenance", newBackupCommand(), newEncryptCommand(), newKeyCommand(), newVerifyCommand(), newRepairCommand(),
-		newAcceptLossCommand(), newGCCommand(), newMetricsTokenCommand())
+		newAcceptLossCommand(), newGCCommand(), newUpgradeCommand(), newMetricsTokenCommand())
 	addGroup(root, "Local clusters", newDemoCommand(), newClusterCommand())
 	root.AddCommand(newVersionCommand())
 	return root

@@ -13,6 +13,7 @@ import (
 
 	"meshdb/internal/app/api"
 	"meshdb/internal/base/terminal"
+	"meshdb/internal/model/commit"
 	"meshdb/internal/sync/peer"
 )
 
@@ -76,6 +77,9 @@ func printStatus(i *invocation, report statusReport) {
 	addClockRows(table, report.ClockStatus)
 	if report.Scope != nil {
 		addScopeRows(table, report.Scope)
+	}
+	if report.ClusterVersion < commit.LatestClusterVersion && report.CommitCount > 0 {
+		table.AddRow("Upgrade", fmt.Sprintf("not finalized: the cluster is at version %d; see `meshdb upgrade status`", report.ClusterVersion))
 	}
 	table.AddRow("Rows", report.RowCount)
 	table.AddRow("Commits", report.CommitCount)

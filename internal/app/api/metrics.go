@@ -38,6 +38,7 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 		help      string
 	}{
 		{"ready", gauge, flagValues[status.IsReady], "1 if the node answers SQL."},
+		{"cluster_version", gauge, int64(status.ClusterVersion), "The cluster version, which meshdb upgrade finalize raises."},
 		{"damaged_files", gauge, int64(len(status.Damage)), "Damaged files that need meshdb repair."},
 		{"automatic_repairs_total", counter, status.AutomaticRepairCount, "Damaged files that were repaired without loss."},
 		{"disk_stalled", gauge, flagValues[status.IsDiskStalled], "1 if a disk operation has been running for over 5 seconds."},

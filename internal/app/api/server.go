@@ -68,6 +68,7 @@ func (s *Server) addRoutes() {
 		{"POST", "/password", allowAccount, s.requireReady(respondToBody(s.changePassword))},
 		{"GET", "/status", allowAccount, respond(s.getStatus)},
 		{"GET", "/members", allowAccount, respond(s.listMembers)},
+		{"GET", "/upgrade", allowAccount, respond(s.getUpgradeStatus)},
 
 		// The SQL engine enforces privileges on these.
 		{"GET", "/policies", allowAccount, s.requireReady(respond(s.listPolicies))},
@@ -110,6 +111,7 @@ func (s *Server) addRoutes() {
 		{"POST", "/invitations", allowAdministrator, s.requireReady(respondToBody(s.createInvitation))},
 		{"POST", "/members/{name}/revoke", allowAdministrator, s.requireReady(respondWithoutBody(s.revokeMember))},
 		{"POST", "/members/{name}/bundle", allowAdministrator, s.requireStore(s.writeBundle)},
+		{"POST", "/upgrade/finalize", allowAdministrator, s.requireReady(respondToBody(s.finalizeUpgrade))},
 		{"POST", "/bundles", allowAdministrator, s.requireStore(respond(s.applyBundle))},
 		{"POST", "/gc", allowAdministrator, s.requireReady(respondToBody(s.collectGarbage))},
 		{"POST", "/verify", allowAdministrator, respondWithoutBody(s.verifyStore)},

@@ -53,6 +53,7 @@ func (c syncCollector) Collect(metrics chan<- prometheus.Metric) {
 	ahead := describe("commits_ahead", "Commits that the member held at that contact and this node still lacks.")
 	clockOffset := describe("clock_offset_seconds", "The member's wall time minus this node's when they last connected, or 0 within a minute.")
 	version := describe("info", "1, with the member's version as a label.", "version")
+	outdated := describe("outdated", "1 if the member last reported an earlier release, or none before the finalization.")
 	for _, member := range members {
 		if member.IsSelf || member.IsRevoked {
 			continue
@@ -61,6 +62,7 @@ func (c syncCollector) Collect(metrics chan<- prometheus.Metric) {
 		sendValue(behind, member.CommitsBehind, member.Name)
 		sendValue(ahead, member.CommitsAhead, member.Name)
 		sendValue(clockOffset, member.ClockOffsetSeconds, member.Name)
+		sendValue(outdated, map[bool]int64{true: 1}[member.IsOutdated], member.Name)
 		sendValue(version, 1, member.Name, member.Version)
 	}
 }

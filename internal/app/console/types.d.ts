@@ -67,11 +67,14 @@ interface Member {
   last_contact?: string;
   last_contact_with?: string;
   version?: string;
+  outdated: boolean;
   commits_behind: number;
   commits_ahead: number;
   clock_offset_seconds: number;
   missing_value_count: number;
 }
+
+interface UpgradeStatus { cluster_version: number; latest_version: number; outdated_members: Member[] }
 
 interface ValueTotals {
   count: number;

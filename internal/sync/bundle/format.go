@@ -31,8 +31,11 @@ const bundleVersion = 2
 // of records: the header, the items, and an empty record. Each record is a frame followed by the writer's signature of the
 // hash chain through it, so a record is authentic before it is used.
 type Header struct {
-	Version    int    `json:"version"`
-	Semantics  uint64 `json:"semantics"`
+	Version int `json:"version"`
+	// ClusterVersion is the writer's. Releases up to version 5 have their semantics version here, and refuse a higher one.
+	ClusterVersion uint64 `json:"semantics"`
+	// Release is the version in the writer's greetings. Releases up to version 5 omit it.
+	Release    string `json:"release,omitempty"`
 	Chain      []byte `json:"chain"`
 	Recipient  string `json:"recipient"`
 	IsSnapshot bool   `json:"snapshot"`
@@ -82,6 +85,8 @@ type Writer struct {
 	buffer      *bufio.Writer
 	records     recordChain
 	writeValues func(writeItem func([]byte) error) error
+	// CheckItems, unless nil, is called by Finish. It fails if the header no longer describes the items.
+	CheckItems func() error
 }
 
 // ConvertPublicKeys returns the age recipients of node keys.
@@ -111,7 +116,7 @@ func NewWriter(output io.Writer, identity *membership.Identity, recipients []age
 	if err != nil {
 		return nil, err
 	}
-	header.Version, header.Semantics, header.Chain = bundleVersion, commit.SemanticsVersion, identity.GetChain().Encode()
+	header.Version, header.Chain = bundleVersion, identity.GetChain().Encode()
 	encoded, err := json.Marshal(header)
 	if err != nil {
 		return nil, err
@@ -142,6 +147,11 @@ func (w *Writer) writeRecordParts(parts commitlog.BodyParts) error {
 
 // Finish ends the bundle.
 func (w *Writer) Finish() error {
+	if w.CheckItems != nil {
+		if err := w.CheckItems(); err != nil {
+			return err
+		}
+	}
 	if w.writeValues != nil {
 		if err := errors.Join(w.writeRecord(nil), w.writeValues(w.writeRecord)); err != nil {
 			return err
@@ -182,8 +192,8 @@ func (r *Reader) decodeHeader(encoded []byte) (err error) {
 	switch {
 	case r.Header.Version < 1 || r.Header.Version > bundleVersion:
 		return fmt.Errorf("it has format version %d, and this build reads up to version %d; upgrade meshdb", r.Header.Version, bundleVersion)
-	case r.Header.Semantics > commit.SemanticsVersion: // an older bundle applies, because a bundle holds no derived data
-		return fmt.Errorf("it has semantics version %d, and this build has version %d; upgrade meshdb", r.Header.Semantics, commit.SemanticsVersion)
+	case r.Header.ClusterVersion > commit.LatestClusterVersion: // an older bundle applies, because a bundle holds no derived data
+		return fmt.Errorf("it has cluster version %d, and this build supports up to version %d; upgrade meshdb", r.Header.ClusterVersion, commit.LatestClusterVersion)
 	case err != nil:
 		return err
 	}

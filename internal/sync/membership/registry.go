@@ -118,7 +118,7 @@ func (r *Registry) Authorize(peer *Chain) (uint64, error) {
 
 func (r *Registry) GetRosterAsAdministrator() (*Roster, error) {
 	if !r.identity.IsAdministrator() {
-		return nil, fmt.Errorf("%w: %s cannot invite, revoke or change accounts, scopes or the recovery key; `meshdb members` lists the administrators", ErrNotAdministrator, r.identity.GetName())
+		return nil, fmt.Errorf("%w: %s cannot invite, revoke, finalize an upgrade, or change accounts, scopes or the recovery key; `meshdb members` lists the administrators", ErrNotAdministrator, r.identity.GetName())
 	}
 	members, err := r.GetRoster()
 	if err != nil {

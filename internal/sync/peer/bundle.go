@@ -54,7 +54,7 @@ func (n *Network) WriteBundle(ctx context.Context, output io.Writer, recipient s
 	n.step(func(time.Duration) { n.applyReadinessEventLocked(readiness.BundleWritten{At: n.getWallTime()}) })
 	graph := n.store.GetGraph()
 	checkReads := graph.WatchReads()
-	header := bundle.Header{Recipient: recipient, UnixMicros: n.getWallTime().UnixMicro(), AnsweredMicros: known.LastReadMicros}
+	header := bundle.Header{Recipient: recipient, UnixMicros: n.getWallTime().UnixMicro(), AnsweredMicros: known.LastReadMicros, Release: n.describeRelease()}
 	n.step(func(time.Duration) { header.HasLostCommits = n.hasLostCommitsLocked() })
 	if err := n.recordQuestion(header); err != nil && !errors.Is(err, disk.ErrFull) {
 		return bundle.Report{}, err
@@ -65,9 +65,13 @@ func (n *Network) WriteBundle(ctx context.Context, output io.Writer, recipient s
 			return nil, err
 		}
 		header.HasValues = writeValues != nil
+		if header.ClusterVersion, err = n.store.GetClusterVersion(); err != nil {
+			return nil, err
+		}
 		writer, err := bundle.NewWriter(io.MultiWriter(output, byteCounter{&report.ByteCount}), n.identity, recipients, header)
 		if err == nil {
 			writer.SetValueWriter(writeValues)
+			writer.CheckItems = func() error { return n.checkClusterVersionIs(header.ClusterVersion) }
 		}
 		return writer, err
 	}
@@ -116,6 +120,15 @@ func (n *Network) WriteBundle(ctx context.Context, output io.Writer, recipient s
 		err = writer.Finish()
 	}
 	return report, err
+}
+
+// checkClusterVersionIs fails if the finalization has arrived during the writing of a bundle, whose items can then follow it.
+func (n *Network) checkClusterVersionIs(expected uint64) error {
+	version, err := n.store.GetClusterVersion()
+	if err == nil && version != expected {
+		err = fmt.Errorf("%w: the cluster version has changed from %d to %d meanwhile; write the bundle again", bundle.ErrOutOfOrder, expected, version)
+	}
+	return err
 }
 
 // bundleReaders is the keys that can read a bundle: those of its recipient if that is scoped, and otherwise those of all full nodes.
@@ -237,6 +250,9 @@ func (n *Network) applyBundleCommits(ctx context.Context, reader *bundle.Reader,
 	n.step(func(now time.Duration) {
 		if isCurrent || mayShowLoss {
 			n.recordConfirmedLocked(reader.Writer.GetLeaf(), now, &contactVectors{confirmed: header.Vector}, commonCount, isAhead)
+		}
+		if isCurrent && header.Release != "" {
+			n.recordReleaseLocked(report.Writer, header.Release)
 		}
 		if isNewLoss {
 			n.applyReadinessEventLocked(readiness.LossReported{Member: report.Writer, Commits: slices.DeleteFunc(header.Base, graph.Covers), At: n.getWallTime()})

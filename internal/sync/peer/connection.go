@@ -37,6 +37,8 @@ type connection struct {
 	isAwaitedAtStartup bool
 	// authorizedGeneration is the settings generation by which the peer was authorized.
 	authorizedGeneration uint64
+	// obsolescence is nil unless the peer may receive no commits; see version5.go.
+	obsolescence error
 	// closed is closed when the link has ended.
 	closed chan struct{}
 
@@ -128,7 +130,7 @@ func (n *Network) startConnection(c *connection) (*connection, error) {
 	c.MarkAuthorized()
 	n.logPartialItemFailure(n.restorePartialItem(c.member))
 	n.publishInheritedAccounts()
-	sent := greeting{UnixMillis: n.getWallTime().UnixMilli(), IsOneShot: c.isOneShot, Uptime: n.store.ReadUptime(), Version: n.version}
+	sent := greeting{UnixMillis: n.getWallTime().UnixMilli(), IsOneShot: c.isOneShot, Uptime: n.store.ReadUptime(), Version: n.describeRelease()}
 	sent.Site, sent.WaitsForHistory, c.greetedAtMillis = n.describeSite(c), c.waitsForHistory, sent.UnixMillis
 	c.sentRelayStatus.FallbackMillis = uint64(sent.Site.FallbackMillis)
 	sent.ValueGeneration = n.values.GetGeneration()
@@ -137,7 +139,7 @@ func (n *Network) startConnection(c *connection) (*connection, error) {
 	sent.IsTemporary, sent.RelayFault, c.sentRelayStatus.Fault = n.isTemporary, n.relayFault, n.relayFault
 	n.mutex.Unlock()
 	options, err := n.loadLinkOptions(c.Peer.GetLeaf())
-	err = errors.Join(err, c.BufferGreeting(sent), c.SetDeadline(time.Time{}))
+	err = errors.Join(err, n.markIfObsolete(c, &sent), c.BufferGreeting(sent), c.SetDeadline(time.Time{}))
 	if err == nil {
 		n.step(func(now time.Duration) { err = n.addConnectionLocked(now, c, options) })
 	}
@@ -157,7 +159,7 @@ func (n *Network) addConnectionLocked(now time.Duration, c *connection, options 
 	}
 	options.Member, options.IsOutbound, options.IsOneShot = c.member, c.isOutbound, c.isOneShot
 	options.AwaitsValues = c.isOneShot
-	options.IsPeerVersion5, options.MissingCapabilities = c.PeerVersions.Latest == 5, replication.ListMissingCapabilities(c.PeerVersions.Capabilities)
+	options.IsPeerVersion5, options.MissingCapabilities = isPeerVersion5(c.Channel), replication.ListMissingCapabilities(c.PeerVersions.Capabilities)
 	if known := n.getContactLocked(c.member); bytes.Equal(known.nodeKey, c.Peer.GetLeaf().NodeKey) {
 		options.Confirmed = append(options.Confirmed, known.lost...)
 	}
@@ -217,6 +219,7 @@ func (n *Network) readMessages(c *connection) error {
 		}
 		c.link.SetPeerWaitsForHistory(received.WaitsForHistory)
 		n.recordGreetingLocked(c.member, received)
+		n.startObsoleteLinkLocked(c)
 	})
 	if err := n.store.ObserveUptime(received.Uptime); err != nil && !errors.Is(err, disk.ErrFull) {
 		return err
@@ -236,6 +239,8 @@ func (n *Network) readMessages(c *connection) error {
 		message, err := replication.DecodeMessage(encoded)
 		if err != nil {
 			return err
+		} else if c.isIgnored(message) {
+			continue
 		}
 		// The start or end of a Loss is durable before the sync goes on. saveStateInBackground reports a failure.
 		_ = n.saveLoss()

@@ -134,8 +134,9 @@ func (n *Network) loadContactKey(member string) []byte {
 func (n *Network) recordGreetingLocked(member string, received greeting) {
 	recorded := n.contacts[member]
 	recorded.contactedAt, recorded.clockSkew = n.getWallTime().Round(0), time.UnixMilli(received.UnixMillis).Sub(n.getWallTime())
-	recorded.version, recorded.isUnsaved = fmt.Sprintf("%.*s", membership.MaxNameBytes, received.Version), true
 	n.contacts[member] = recorded
+	n.recordReleaseLocked(member, received.Version)
+	delete(n.refusals, member)
 	n.updateClockOffsetLocked()
 }
 

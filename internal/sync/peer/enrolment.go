@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"crypto/tls"
@@ -61,9 +62,12 @@ func requestAdmission(ctx context.Context, key ed25519.PrivateKey, accepted *mem
 
 // enrol answers a node whose chain is accepted and not yet endorsed.
 func (n *Network) enrol(opened *transport.Channel) error {
-	unlock := n.members.LockEnrolments()
-	err := n.recordEnrolment(opened.Peer)
-	unlock()
+	obsolescence, err := n.checkObsolete(opened)
+	if err = cmp.Or(err, obsolescence); err == nil {
+		unlock := n.members.LockEnrolments()
+		err = n.recordEnrolment(opened.Peer)
+		unlock()
+	}
 	if errors.Is(err, errNotRecorded) {
 		return errors.Join(err, opened.ReportFailure(err))
 	} else if err != nil {

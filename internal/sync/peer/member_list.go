@@ -28,6 +28,8 @@ type Member struct {
 	// MissingValueCount counts the lazy values that the member wrote and this node, a server, still lacks.
 	MissingValueCount int64  `json:"missing_value_count"`
 	Version           string `json:"version,omitempty"`
+	// IsOutdated means that the member last reported a release before this one, or none before the finalization.
+	IsOutdated bool `json:"outdated"`
 	// ClockOffsetSeconds is the member's wall time minus this node's when they last connected, or zero if that was within maxClockError.
 	ClockOffsetSeconds int64 `json:"clock_offset_seconds"`
 }
@@ -68,7 +70,7 @@ func (n *Network) ListMembers() ([]Member, error) {
 			continue
 		}
 		byName[name], member.MissingValueCount = member, missingValueCounts[name]
-		member.LastContact, member.Version, member.CommitsBehind = contacts[name].contactedAt, contacts[name].version, commitCount
+		member.LastContact, member.CommitsBehind = contacts[name].contactedAt, commitCount
 		member.CommitsAhead, member.ClockOffsetSeconds = countUnreceived(graph, contacts[name].unreceived), roundClockError(contacts[name].clockSkew)
 		if !member.LastContact.IsZero() {
 			member.LastContactWith, member.LastDirectContact = self, member.LastContact
@@ -86,7 +88,7 @@ func (n *Network) ListMembers() ([]Member, error) {
 		}
 	}
 	applyReports(graph, byName, reports, reached, commitCount)
-	return listed, nil
+	return listed, n.describeVersions(listed)
 }
 
 // applyReports replaces the members' contacts by later ones in reports.
@@ -94,7 +96,7 @@ func applyReports(graph *causal.Graph, members map[string]*Member, reports []*co
 	for _, report := range reports {
 		member, contactedAt := members[report.Member], report.getLastContact(reached)
 		if members[report.Observer] != nil && member != nil && !member.IsConnected && contactedAt.After(member.LastContact) {
-			member.LastContact, member.LastContactWith, member.Version = contactedAt, report.Observer, report.Version
+			member.LastContact, member.LastContactWith = contactedAt, report.Observer
 			member.CommitsBehind = max(0, commitCount-report.estimateCommitCount(reached))
 			member.CommitsAhead = max(member.CommitsAhead, countUnreceived(graph, report.Unreceived))
 		}

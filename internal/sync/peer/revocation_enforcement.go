@@ -38,7 +38,10 @@ func (n *Network) authorizeMessages(c *connection, messages []replication.Messag
 		}
 	}
 	if err == nil {
-		return messages
+		err = n.checkNewlyObsolete(c)
+	}
+	if err == nil {
+		return c.restrictSent(messages)
 	}
 	n.disconnect(c, err)
 	return slices.DeleteFunc(messages, func(message replication.Message) bool {

@@ -70,6 +70,7 @@ type syncTracker struct {
 	sendingRate, receivingRate rateMeter
 	// awaited has, by member, the commits of an unfinished download. The slices are immutable.
 	awaited map[string][]causal.Dot
+	versionTracker
 }
 
 // rateMeter is a moving average of the growth of a byte count.
@@ -115,7 +116,9 @@ func (n *Network) GetSyncStatus() SyncStatus {
 	if status.State == StateSyncing && status.Problem != nil && status.Problem.Code != ProblemFailed && status.Problem.Code != ProblemUploadOnly {
 		status.Problem = nil
 	}
-	if status.Problem == nil {
+	if problem := n.findVersionProblemLocked(); problem != nil && (status.Problem == nil || status.Problem.Code != ProblemRevoked) {
+		status.Problem = problem
+	} else if status.Problem == nil {
 		status.Problem = n.findRelayProblemLocked()
 	}
 	return status
@@ -124,10 +127,12 @@ func (n *Network) GetSyncStatus() SyncStatus {
 // updateSyncStatusLocked must be called before an ended link leaves n.connections.
 func (n *Network) updateSyncStatusLocked() {
 	var working, failed []replication.Progress
-	for link := range n.connections {
-		if link.IsCompared() && link.IsResponsive() {
+	for link, c := range n.connections {
+		switch {
+		case !link.IsCompared() || c.obsolescence != nil: // the latter never completes
+		case link.IsResponsive():
 			working = append(working, link.GetProgress())
-		} else if link.IsCompared() {
+		default:
 			failed = append(failed, link.GetProgress())
 		}
 	}
@@ -146,6 +151,11 @@ func (n *Network) updateSyncStatusLocked() {
 	if uploadsOnly := n.updateUploadOnlyProblemLocked(len(working) > 0); awaitedCount > 0 || uploadsOnly {
 		status.CompleteAsOf, status.Receiving.RemainingCommits = previous.CompleteAsOf, max(status.Receiving.RemainingCommits, awaitedCount)
 		if status.State != StateSyncing {
+			status.State = StateInterrupted
+		}
+	}
+	if len(working) > 0 && n.findVersionProblemLocked() != nil {
+		if status.CompleteAsOf = previous.CompleteAsOf; status.State == StateComplete {
 			status.State = StateInterrupted
 		}
 	}
@@ -210,7 +220,10 @@ func isRevocation(cause error) bool {
 func (n *Network) recordProblem(member string, cause error) {
 	problem := &SyncProblem{Code: ProblemFailed, Member: member, Message: cause.Error()}
 	mismatch, isMismatch := errors.AsType[*transport.VersionError](cause)
+	_, isPeerOutdated := errors.AsType[*outdatedPeerError](cause)
 	switch {
+	case isPeerOutdated:
+		problem.Code = ProblemUpgradePeer
 	case isMismatch && mismatch.IsLocalOlder():
 		problem.Code, problem.Member = ProblemUpgradeThisNode, mismatch.PeerName
 	case isMismatch:
@@ -226,7 +239,9 @@ func (n *Network) recordProblem(member string, cause error) {
 	if previous := n.syncStatus.Problem; previous == nil || previous.Code != problem.Code {
 		concurrent.Signal(n.stateChanged)
 	}
-	n.syncStatus.Problem = problem
+	if n.syncStatus.Problem = problem; isMismatch {
+		n.recordRefusalLocked(problem)
+	}
 }
 
 func (n *Network) saveSyncStatus() error {

@@ -112,7 +112,8 @@ func (m *Machine) relayLogSegment(arrived *pendingSegment) {
 }
 
 func (b *blockExchange) offerSegment(segment *relayedSegment) {
-	if segment != nil && !segment.isWithdrawn && !b.link.options.IsOneShot && !b.link.machine.hasUnmergedRevocation() &&
+	// An unmerged segment can follow the finalization, which a peer of version 5 must not receive.
+	if segment != nil && !segment.isWithdrawn && !b.link.options.IsOneShot && !b.link.options.IsPeerVersion5 && !b.link.machine.hasUnmergedRevocation() &&
 		b.link.peerSet.lacksAll(segment.Ranges) && segment.findPeer(b.link) == nil {
 		b.link.send(&segment.Offer)
 		segment.addPeer(b.link)

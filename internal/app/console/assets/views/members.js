@@ -6,6 +6,7 @@ import { confirmAction } from '../dialog.js';
 import { createElement, setContent, updateContent } from '../dom.js';
 import { formatAge, formatCount, formatTime } from '../format.js';
 import { subscribeToStatus } from '../status.js';
+import { loadUpgradeNotice } from './upgrade.js';
 
 const scopeRolePrefix = 'scope:';
 const lifetimeOptions = [['1h', '1 hour'], ['1d', '1 day'], ['7d', '7 days'], ['30d', '30 days']];
@@ -79,8 +80,8 @@ function confirmRevocation(name, handleRevocation) {
   });
 }
 
-/** @param {AbortSignal} signal @param {(name: string) => Content} renderRevokeButton */
-async function loadLists(signal, renderRevokeButton) {
+/** @param {AbortSignal} signal @param {(name: string) => Content} renderRevokeButton @param {() => unknown} refreshLists */
+async function loadLists(signal, renderRevokeButton, refreshLists) {
   /** @type {{members: Member[]}} */
   const { members } = await callAPI('GET', '/members', { signal });
   const canInvite = members.some(({ self, administrator, revoked }) => self && administrator && !revoked);
@@ -89,6 +90,7 @@ async function loadLists(signal, renderRevokeButton) {
   const renderActionHeading = () => createElement('span', 'visually-hidden', 'Actions');
   const columnClasses = ['', '', '', 'narrow'];
   const content = [
+    await loadUpgradeNotice(signal, canInvite, refreshLists),
     invitations.length > 0 && createElement('section', 'stack compact pending-invitations',
       createElement('h2', '', 'Pending invitations of this node'),
       renderTable(['Name', 'Holds', 'Expires', renderActionHeading()], invitations.map((pending) => [
@@ -98,7 +100,8 @@ async function loadLists(signal, renderRevokeButton) {
     createElement('section', 'stack compact members',
       createElement('h2', '', 'Nodes that have joined'),
       renderTable(['Name', 'Holds', 'Last contact', renderActionHeading()], members.map((member) => [
-        member.name, member.revoked ? renderBadge('Revoked', 'danger') : describeRole(member), describeContact(member),
+        [member.name, member.outdated && [' ', renderBadge('Needs an upgrade', 'warning')]],
+        member.revoked ? renderBadge('Revoked', 'danger') : describeRole(member), describeContact(member),
         canInvite && !member.self && !member.revoked && renderRevokeButton(member.name),
       ]), columnClasses)),
   ];
@@ -115,7 +118,8 @@ function describeContact({ self, connected, last_contact: lastContact }) {
 export async function renderMembersView({ signal }) {
   const [outcome, lists] = [createElement('div'), createElement('div', 'stack')];
   // A reload of the view would remove the invitation.
-  const refreshLists = () => loadLists(signal, renderRevokeButton).then(({ content }) => updateContent(lists, content), () => null);
+  /** @type {() => Promise<unknown>} */
+  const refreshLists = () => loadLists(signal, renderRevokeButton, refreshLists).then(({ content }) => updateContent(lists, content), () => null);
 
   /** @param {Content} [content] */
   function showOutcome(content) {
@@ -128,7 +132,7 @@ export async function renderMembersView({ signal }) {
     return renderButton('Revoke…', () => confirmRevocation(name, showOutcome), 'small caution');
   }
 
-  const { canInvite, content } = await loadLists(signal, renderRevokeButton);
+  const { canInvite, content } = await loadLists(signal, renderRevokeButton, refreshLists);
   setContent(lists, content);
   subscribeToStatus(refreshLists, signal);
   return [
