@@ -65,8 +65,17 @@ func newDataCommand(command *cobra.Command, run func(*invocation) error) *cobra.
 
 // newClientCommand is newDataCommand for a command that calls the node's API.
 func newClientCommand(command *cobra.Command, run func(*invocation) error) *cobra.Command {
+	return newConnectingCommand(command, node.Open, run)
+}
+
+// newInspectingCommand is newClientCommand for a command that leaves a directory of an earlier format as it is.
+func newInspectingCommand(command *cobra.Command, run func(*invocation) error) *cobra.Command {
+	return newConnectingCommand(command, node.OpenWithoutMigration, run)
+}
+
+func newConnectingCommand(command *cobra.Command, open func(node.Options) (*node.Node, error), run func(*invocation) error) *cobra.Command {
 	return newDataCommand(command, func(current *invocation) (err error) {
-		if current.client, err = server.Connect(current.ctx, current.getNodeOptions()); err != nil {
+		if current.client, err = server.ConnectWith(current.ctx, current.getNodeOptions(), open); err != nil {
 			return err
 		}
 		if flag := command.Flags().Lookup(userFlagName); flag != nil {

@@ -54,7 +54,7 @@ Run "meshdb demo" for a tour.`,
 	addGroup(root, "Data", newSQLCommand(), newImportCommand(), newExportCommand(), newSetLocalCommand())
 	addGroup(root, "History", newLogCommand(), newShowCommand(), newDiffCommand(), newHistoryCommand(), newChangesCommand(), newRevertCommand(),
 		newReviewCommand(), newMarkReviewedCommand(), newConflictsCommand(), newResolveCommand(), newPolicyCommand(), newBranchCommand(), newMergeCommand())
-	addGroup(root, "Maintenance", newBackupCommand(), newEncryptCommand(), newKeyCommand(), newVerifyCommand(), newRepairCommand(),
+	addGroup(root, "Maintenance", newBackupCommand(), newDetachCommand(), newEncryptCommand(), newKeyCommand(), newVerifyCommand(), newRepairCommand(),
 		newAcceptLossCommand(), newGCCommand(), newUpgradeCommand(), newMetricsTokenCommand())
 	addGroup(root, "Local clusters", newDemoCommand(), newClusterCommand())
 	root.AddCommand(newVersionCommand())

@@ -34,7 +34,7 @@ func newStatusCommand() *cobra.Command {
   meshdb status --data laptop --digest --json`,
 	}
 	hasDigest := command.Flags().Bool("digest", false, "also read all rows, for digests to compare with another node's")
-	return newClientCommand(command, func(i *invocation) (err error) {
+	return newInspectingCommand(command, func(i *invocation) (err error) {
 		var report statusReport
 		if report.Status, err = i.client.GetStatus(i.ctx); err != nil {
 			return err

@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"net/http"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -11,7 +12,7 @@ import (
 )
 
 func newUpgradeCommand() *cobra.Command {
-	command := newClientCommand(&cobra.Command{
+	command := newInspectingCommand(&cobra.Command{
 		Use:   "upgrade --data DIR",
 		Short: "Show or finish the cluster's upgrade to this release",
 		Long: `Nodes of this release sync with those of the previous one, so they can be upgraded one at a time.
@@ -20,20 +21,33 @@ Features that the previous release cannot read are refused until the upgrade is 
   meshdb upgrade finalize --data north`,
 	}, showUpgradeStatus)
 	command.AddCommand(
-		newClientCommand(&cobra.Command{Use: "status --data DIR", Short: "List the members that run the previous release"}, showUpgradeStatus),
+		newInspectingCommand(&cobra.Command{Use: "status --data DIR", Short: "List the members that run the previous release"}, showUpgradeStatus),
 		newFinalizeCommand(),
 	)
 	return command
 }
 
 func showUpgradeStatus(i *invocation) error {
-	return readAPI(i, "/upgrade", nil, func(status api.UpgradeStatus) {
+	var status struct {
+		api.UpgradeStatus
+		api.UpdatedSharedTables
+	}
+	for _, path := range []string{"/upgrade", "/upgrade/shared-tables"} {
+		if err := i.client.Call(i.ctx, http.MethodGet, path, nil, &status); err != nil {
+			return err
+		}
+	}
+	return i.printResult(status, func() {
 		if status.ClusterVersion < status.LatestVersion {
 			i.printLine("The cluster is at version %d. Once its servers are upgraded, `meshdb upgrade finalize` raises it to %d.", status.ClusterVersion, status.LatestVersion)
 		} else {
 			i.printLine("The cluster is at version %d, the latest.", status.ClusterVersion)
 		}
-		printOutdatedMembers(i, status)
+		printOutdatedMembers(i, status.UpgradeStatus)
+		for _, table := range status.Tables {
+			i.printLine("The shared table %s.%s has updates by %s, which this release refuses on a scoped node. To allow them: CALL mesh_set_scope_table('%[2]s', 'shared_writable')",
+				table.Database, table.Table, strings.Join(table.Members, ", "))
+		}
 	})
 }
 

@@ -11,7 +11,7 @@ import (
 )
 
 func newVerifyCommand() *cobra.Command {
-	return newClientCommand(&cobra.Command{
+	return newInspectingCommand(&cobra.Command{
 		Use:   "verify --data DIR",
 		Short: "Check files, indexes, conflicts and hash chains",
 		Long: `Verify the checksums of the node's and its branches' files. Recompute the indexes and conflicts from the rows,

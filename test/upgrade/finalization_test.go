@@ -52,6 +52,9 @@ func TestFinalizationWaitsForServersOnly(t *testing.T) {
 	f.waitUntilConverged(first, second, third)
 	first.upgradeBinary()
 	first.waitForOutdatedMembers("island", "laptop", "second", "third")
+	laptop.runSQL("UPDATE drugs SET name = 'edited'")
+	laptop.syncWith(first)
+	require.Contains(t, first.runCommand("upgrade", "status"), "The shared table main.drugs has updates by laptop")
 	first.requireFailure("second, third; upgrade", "upgrade", "finalize")
 
 	// The release of a laptop is reported by a server of either release, and by a bundle.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
+	"database/sql"
 	"encoding/json"
 	"fmt"
 	"os"
@@ -13,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/go-sql-driver/mysql"
 	"github.com/stretchr/testify/require"
 
 	"meshdb/internal/app/api"
@@ -224,4 +226,15 @@ func (f *fleet) waitUntilConverged(members ...member) {
 		nodes = append(nodes, waiting.Node)
 	}
 	require.NoError(f.t, cluster.WaitUntilConverged(f.ctx, nodes...))
+}
+
+// openSQL returns a pool of connections of an account to the running member.
+func (m member) openSQL(user, password string) *sql.DB {
+	config := m.GetSQLConfig("")
+	config.User, config.Passwd = user, password
+	connector, err := mysql.NewConnector(config)
+	require.NoError(m.t, err)
+	pool := sql.OpenDB(connector)
+	m.t.Cleanup(func() { pool.Close() })
+	return pool
 }

@@ -83,7 +83,7 @@ var sentinelClasses = []struct {
 	{classUnauthorized, []error{engine.ErrAccessDenied}},
 	{classForbidden, []error{membership.ErrNotAdministrator, history.ErrForbidden}},
 	{classNotFound, []error{history.ErrNotFound, scope.ErrUnknownScope, membership.ErrUnknownMember}},
-	{classRefused, []error{history.ErrRefused, store.ErrNeedsFullNode, store.ErrNeedsFinalization, peer.ErrOutdatedServers, commitlog.ErrHistoryPending, bundle.ErrOutOfOrder, store.ErrSerialization}},
+	{classRefused, []error{history.ErrRefused, store.ErrNeedsFullNode, store.ErrNeedsFinalization, store.ErrCommitsRefused, peer.ErrOutdatedServers, commitlog.ErrHistoryPending, bundle.ErrOutOfOrder, store.ErrSerialization}},
 	{classUnavailable, []error{readiness.ErrNotReady, store.ErrClosed, peer.ErrClosed, engine.ErrClosed, context.Canceled}},
 }
 

@@ -79,6 +79,7 @@ func (s *Server) addRoutes() {
 		{"POST", "/export", allowAccount, s.requireReady(s.exportRows)},
 
 		{"GET", "/changes", allowAccount, s.requireReady(respond(s.listChanges))}, // it checks the privileges of each table
+		{"GET", "/upgrade/shared-tables", s.allowNodeReader, s.requireStore(respond(s.listUpdatedSharedTables))},
 		{"GET", "/digest", s.allowNodeReader, s.requireStore(respond(s.computeDigest))},
 		{"GET", "/commits", s.allowReader, s.requireReady(respond(s.listCommits))},
 		{"GET", "/commits/{id}", s.allowReader, s.requireReady(respond(s.showCommit))},

@@ -1,9 +1,17 @@
 package api
 
-import "meshdb/internal/sync/peer"
+import (
+	"meshdb/internal/history/scopeadmin"
+	"meshdb/internal/sync/peer"
+)
 
 // UpgradeStatus is the response of GET /upgrade.
 type UpgradeStatus = peer.UpgradeStatus
+
+// UpdatedSharedTables is the response of GET /upgrade/shared-tables.
+type UpdatedSharedTables struct {
+	Tables []scopeadmin.UpdatedTable `json:"updated_shared_tables"`
+}
 
 // FinalizationRequest is the body of POST /upgrade/finalize.
 type FinalizationRequest struct {
@@ -16,6 +24,11 @@ type Finalization = peer.Finalization
 
 func (s *Server) getUpgradeStatus(*call) (UpgradeStatus, error) {
 	return s.node.Network.GetUpgradeStatus()
+}
+
+func (s *Server) listUpdatedSharedTables(c *call) (UpdatedSharedTables, error) {
+	tables, err := scopeadmin.ListUpdatedSharedTables(c.getContext(), s.node.Store, s.node.Engine.GetScopeAuthority())
+	return UpdatedSharedTables{tables}, err
 }
 
 func (s *Server) finalizeUpgrade(c *call, request FinalizationRequest) (Finalization, error) {

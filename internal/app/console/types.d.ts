@@ -53,7 +53,7 @@ interface SyncStatus {
 }
 
 interface TransferProgress { remaining_commits: number; done_bytes: number; total_bytes: number; seconds_left?: number }
-interface SyncProblem { code: 'revoked' | 'upgrade_this_node' | 'upgrade_peer' | 'upload_only' | 'failed'; member: string; message: string }
+interface SyncProblem { code: 'revoked' | 'upgrade_this_node' | 'upgrade_peer' | 'upload_only' | 'original_running' | 'failed'; member: string; message: string }
 interface Link { member: string; commits_to_receive: number }
 
 interface Member {

@@ -48,7 +48,7 @@ func (n *Node) Backup(ctx context.Context, destination string) error {
 
 // removeIncompleteBackup removes what copyTo has written, so that the same destination can be named again.
 func removeIncompleteBackup(destination string) (err error) {
-	for _, name := range slices.Concat(listContentEntries(), keyring.ListFileNames(), []string{tokenFileName}) {
+	for _, name := range slices.Concat(listContentEntries(), keyring.ListFileNames(), []string{tokenFileName, instanceFileName}) {
 		err = errors.Join(err, atomicfile.OperatingSystem.RemoveAll(filepath.Join(destination, name)))
 	}
 	return err
@@ -66,7 +66,7 @@ func (n *Node) copyTo(ctx context.Context, destination string) error {
 	if err := n.copyValues(ctx, destination); err != nil {
 		return err
 	}
-	if err := errors.Join(markAsBackup(destination), n.copyKeyring(destination)); err != nil {
+	if err := errors.Join(markAsBackup(destination), writeInstanceFile(destination), n.copyKeyring(destination)); err != nil {
 		return err
 	}
 	token := n.Token

@@ -81,13 +81,9 @@ func lockDirectory(directory string) (*flock.Flock, error) {
 // lockAndRestrictDirectory is lockDirectory. If isBackup is set, another user can own directory, as on a removable
 // medium: Backup gives each entry a private mode.
 func lockAndRestrictDirectory(directory string, isBackup bool) (*flock.Flock, error) {
-	lock := flock.New(filepath.Join(directory, lockFileName))
-	isLocked, err := lock.TryLock()
+	lock, err := acquireLock(directory)
 	if err != nil {
 		return nil, err
-	}
-	if !isLocked {
-		return nil, fmt.Errorf("%s: %w", directory, ErrLocked)
 	}
 	if err = os.Chmod(directory, 0o700); isBackup && errors.Is(err, fs.ErrPermission) {
 		err = nil
@@ -96,6 +92,15 @@ func lockAndRestrictDirectory(directory string, isBackup bool) (*flock.Flock, er
 		return nil, errors.Join(err, lock.Unlock())
 	}
 	return lock, nil
+}
+
+func acquireLock(directory string) (*flock.Flock, error) {
+	lock := flock.New(filepath.Join(directory, lockFileName))
+	isLocked, err := lock.TryLock()
+	if err == nil && !isLocked {
+		err = fmt.Errorf("%s: %w", directory, ErrLocked)
+	}
+	return lock, err
 }
 
 // createEmptyDirectory creates directory or accepts an empty one. It returns a function that undoes the creation
@@ -151,6 +156,8 @@ func removeTemporaryFiles(directory string) error {
 	for _, entry := range entries {
 		if isTemporaryFile(entry) {
 			err = errors.Join(err, os.Remove(filepath.Join(directory, entry.Name())))
+		} else if entry.Name() == inspectionDirectoryName {
+			err = errors.Join(err, os.RemoveAll(filepath.Join(directory, entry.Name())))
 		}
 	}
 	return err
@@ -159,7 +166,7 @@ func removeTemporaryFiles(directory string) error {
 // IsReservedPath reports whether path is, or is inside, an entry that a node or backup keeps in its data directory.
 // additionalNames are the entries of other packages.
 func IsReservedPath(path string, additionalNames ...string) bool {
-	reservedNames := slices.Concat(listContentEntries(), keyring.ListFileNames(), []string{tokenFileName, instanceFileName, lockFileName}, additionalNames)
+	reservedNames := slices.Concat(listContentEntries(), keyring.ListFileNames(), []string{tokenFileName, instanceFileName, lockFileName, inspectionDirectoryName}, additionalNames)
 	parent, name := filepath.Split(path)
 	if workingDirectory, err := os.Getwd(); err == nil && !filepath.IsAbs(path) {
 		// filepath.Abs would remove a ".." before the link that precedes it is resolved.

@@ -58,9 +58,13 @@ func CheckAccess(directory string, credentials *keyring.Credentials) (keyring.So
 	return source, err
 }
 
+func (o Options) getCredentials() *keyring.Credentials {
+	return cmp.Or(o.Credentials, new(keyring.Credentials))
+}
+
 // openDirectory locks options.Directory, and returns its keyring, or nil if it is plain. Without the right key, it changes nothing.
 func openDirectory(options Options) (_ *keyring.Keyring, unlock func() error, _ error) {
-	credentials := cmp.Or(options.Credentials, new(keyring.Credentials))
+	credentials := options.getCredentials()
 	if source, err := CheckAccess(options.Directory, credentials); source != "" && options.ExpectedKeySource != "" && source != options.ExpectedKeySource {
 		return nil, nil, fmt.Errorf("%s is already encrypted, with key_source=%s; run `meshdb key change` for key_source=%s", options.Directory, source, options.ExpectedKeySource)
 	} else if err != nil {

@@ -18,6 +18,10 @@ const instanceFileName = "instance"
 // firstClaimingFormatVersion is the first format in which an enrolment claims AUTO_INCREMENT keys.
 const firstClaimingFormatVersion = 4
 
+func writeInstanceFile(directory string) error {
+	return atomicfile.Write(filepath.Join(directory, instanceFileName), []byte(formatLine+rand.Text()))
+}
+
 func (n *Node) openKeyGenerator() (*autoincrement.Generator, error) {
 	if n.unreadable != nil {
 		return autoincrement.Open(n.Store, autoincrement.Options{})
@@ -41,7 +45,7 @@ func (n *Node) openKeyGenerator() (*autoincrement.Generator, error) {
 		// An upgraded directory can be a copy of one that was upgraded earlier, and has generated keys.
 		IsFirstStart: errors.Is(err, fs.ErrNotExist) && n.isNewMember && !isUpgraded && !hasBackupMark(n.options.Directory),
 		RenewDirectoryIdentity: func() (string, error) {
-			if err := atomicfile.Write(path, []byte(rand.Text())); err != nil {
+			if err := writeInstanceFile(n.options.Directory); err != nil {
 				return "", err
 			}
 			return fileidentity.Read(path)

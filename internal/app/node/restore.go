@@ -11,6 +11,7 @@ import (
 
 	"meshdb/internal/base/atomicfile"
 	"meshdb/internal/sync/membership"
+	"meshdb/internal/sync/peer"
 	"meshdb/internal/sync/readiness"
 )
 
@@ -58,7 +59,7 @@ func (n *Node) checkRestore() error {
 	if err == nil && (hasOtherMembers || len(n.options.Peers) > 0) {
 		err = readiness.RecordRestore(n.Store, backupReason)
 	}
-	if err != nil {
+	if err := errors.Join(err, peer.RecordServedBackup(n.Store)); err != nil {
 		return err
 	}
 	return n.removeBackupMark()

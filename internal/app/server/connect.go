@@ -33,6 +33,11 @@ type Connection struct {
 // Connect returns a client of the node that is serving options.Directory or, if none is, opens the node in this
 // process. Either way the same HTTP handlers answer it.
 func Connect(ctx context.Context, options node.Options) (*Connection, error) {
+	return ConnectWith(ctx, options, node.Open)
+}
+
+// ConnectWith is Connect with another way to open a node that is not being served.
+func ConnectWith(ctx context.Context, options node.Options, open func(node.Options) (*node.Node, error)) (*Connection, error) {
 	if err := node.CheckDirectory(options.Directory); err != nil {
 		return nil, err
 	}
@@ -44,7 +49,7 @@ func Connect(ctx context.Context, options node.Options) (*Connection, error) {
 		if info != nil {
 			return connectToServer(options.Directory, info)
 		}
-		opened, err := node.Open(options)
+		opened, err := open(options)
 		if err != nil {
 			return nil, err
 		}

@@ -72,6 +72,8 @@ type manifest struct {
 	FirstCarrier causal.Dot `json:"first_carrier,omitzero"`
 	// AwaitedCommits is set if a repair has copied a node that lacked these commits of the branch's earlier base.
 	AwaitedCommits []causal.Dot `json:"awaited_commits,omitempty"`
+	// FormerNodeName is set if the node had this name when the branch was created or refreshed.
+	FormerNodeName string `json:"former_node_name,omitempty"`
 	// Checksum is the CRC-32 of the encoding without it. Format 1 has none.
 	Checksum uint32 `json:"checksum,omitzero"`
 

@@ -197,7 +197,7 @@ func (m *Manager) revertManifest(reserved *branch) error {
 // tells the branch's own commits from those of its base.
 func (m *Manager) getStoreOptions(described manifest) store.Options {
 	options := m.node.GetOptions()
-	options.Directory, options.Node = m.directory.getStorePath(described), options.Node+"@"+described.Name
+	options.Directory, options.Node = m.directory.getStorePath(described), described.getWriterName(options.Node)
 	options.TimelineOwner = m.node
 	if options.CacheBytes >= minSharedCacheBytes {
 		options.CacheOwner = m.node

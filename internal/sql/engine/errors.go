@@ -43,6 +43,7 @@ type errorCode struct {
 var sentinelCodes = map[error]errorCode{
 	store.ErrSerialization:            {1213, "40001"},
 	store.ErrNeedsFullNode:            {1290, "HY000"},
+	store.ErrCommitsRefused:           {1290, "HY000"},
 	store.ErrNeedsFinalization:        {1290, "HY000"},
 	scope.ErrUnknownScope:             {1210, "HY000"},
 	scopeadmin.ErrInvalidArgument:     {1210, "HY000"},

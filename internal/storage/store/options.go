@@ -7,6 +7,7 @@ import (
 	"io"
 	"log/slog"
 	"runtime"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -57,6 +58,9 @@ type Options struct {
 	// It is nil for a store that belongs to no cluster, which is at commit.LatestClusterVersion.
 	VerifyClusterVersion func(record []byte) uint64
 
+	// commitRefusal is set by RefuseCommits. A branch has that of its node.
+	commitRefusal *atomic.Pointer[error]
+
 	// The remaining options let tests and the simulator reach rare paths with little data.
 
 	// MaxBatchEntryCount is the number of keys above which a merge ingests tables.
@@ -97,6 +101,7 @@ func (o Options) withDefaults() Options {
 	o.FileSystem = cmp.Or(o.FileSystem, atomicfile.OperatingSystem)
 	o.Random = cmp.Or(o.Random, rand.Reader)
 	o.TableLocks = cmp.Or(o.TableLocks, new(TableLocks))
+	o.commitRefusal = cmp.Or(o.commitRefusal, new(atomic.Pointer[error]))
 	o.Logger = cmp.Or(o.Logger, slog.Default())
 	o.CacheBytes = cmp.Or(o.CacheBytes, kv.DefaultCacheBytes)
 	o.WorkerCount = cmp.Or(o.WorkerCount, min(runtime.GOMAXPROCS(0), maxWorkerCount))

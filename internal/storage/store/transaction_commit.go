@@ -139,6 +139,9 @@ func (t *Transaction) commitLarge(ctx context.Context, local *localCommit) error
 
 // buildCommit turns the write set into operations, by comparing it with the transaction's snapshot.
 func (t *Transaction) buildCommit(options CommitOptions) (*localCommit, error) {
+	if err := t.store.GetCommitRefusal(); err != nil {
+		return nil, err
+	}
 	local := &localCommit{
 		options: options, changes: t.pending.changes, base: t.view, earlierHeads: t.earlierHeads, isSerial: t.mode != modeConcurrent,
 		file: &t.file, spilled: t.pending.spilled, expected: t.pending.expected.clone(), keptConflicts: slices.Clip(t.pending.keptConflicts),

@@ -179,8 +179,8 @@ func (c *Chain) verify(leafStage stage) error {
 // VerifyPeer is verify for the chain of a node that must be in c's cluster.
 func (c *Chain) VerifyPeer(peer *Chain, leafStage stage) error {
 	if !bytes.Equal(peer.appendRoot(nil), c.appendRoot(nil)) {
-		return fmt.Errorf("%s belongs to cluster %s, and %s to the different cluster %s",
-			peer.GetLeaf().Name, peer.getClusterID(), c.GetLeaf().Name, c.getClusterID())
+		return fmt.Errorf("%s belongs to cluster %s, and %s to the %w %s",
+			peer.GetLeaf().Name, peer.getClusterID(), c.GetLeaf().Name, errDifferentCluster, c.getClusterID())
 	}
 	return peer.verify(leafStage)
 }

@@ -8,6 +8,7 @@ package membership
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -80,7 +81,7 @@ func (r *Registry) GetRosterOf(view *store.View) (*Roster, error) {
 	for index, setting := range slices.Backward(settings) {
 		// Failing here would disconnect the node permanently, since a commit is immutable.
 		if err := loaded.addSetting(copyVerifier, setting, records[index]); err != nil {
-			if verified.InvalidKeys = append(verified.InvalidKeys, setting.key); previous.records[setting].err == nil {
+			if verified.InvalidKeys = append(verified.InvalidKeys, setting.key); previous.records[setting].err == nil && !errors.Is(err, errDifferentCluster) {
 				r.store.GetOptions().Logger.Error("ignoring an invalid membership setting", "key", setting.key, "error", err)
 			}
 		}

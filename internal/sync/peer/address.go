@@ -10,7 +10,7 @@ import (
 func (n *Network) publishAddress(replaced map[string]bool) (*membership.Roster, error) {
 	members, err := n.members.GetRoster()
 	name := n.identity.GetName()
-	if err != nil || members.Addresses[name] == n.advertisedAddress || replaced[members.Addresses[name]] {
+	if err != nil || n.store.GetCommitRefusal() != nil || members.Addresses[name] == n.advertisedAddress || replaced[members.Addresses[name]] {
 		return members, err
 	}
 	_, err = n.members.CommitSettings(n.lifetime, name, "Set the address of "+name, membership.DescribeAddress(name, n.advertisedAddress))

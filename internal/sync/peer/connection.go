@@ -47,6 +47,7 @@ type connection struct {
 	values          *valuesync.Link // nil until link is compared; only the reader sets it
 	isOneShot       bool
 	isPeerTemporary bool
+	peerProcessID   uint64
 	// hasPeerLostCommits is the HasLostCommits of the peer's greeting.
 	hasPeerLostCommits bool
 	lastReceivedAt     time.Duration // since Network.startedAt
@@ -135,7 +136,7 @@ func (n *Network) startConnection(c *connection) (*connection, error) {
 	c.sentRelayStatus.FallbackMillis = uint64(sent.Site.FallbackMillis)
 	sent.ValueGeneration = n.values.GetGeneration()
 	n.mutex.Lock()
-	sent.HasLostCommits = n.hasLostCommitsLocked()
+	sent.HasLostCommits, sent.ConnectedProcesses = n.hasLostCommitsLocked(), n.listProcessesLocked(c)
 	sent.IsTemporary, sent.RelayFault, c.sentRelayStatus.Fault = n.isTemporary, n.relayFault, n.relayFault
 	n.mutex.Unlock()
 	options, err := n.loadLinkOptions(c.Peer.GetLeaf())
@@ -210,7 +211,7 @@ func (n *Network) readMessages(c *connection) error {
 	n.step(func(time.Duration) {
 		c.isOneShot, c.peerRelayStatus.Fault = c.isOneShot || received.IsOneShot, received.RelayFault
 		n.recordSiteLocked(c, received)
-		c.hasPeerLostCommits = received.HasLostCommits
+		c.hasPeerLostCommits, c.peerProcessID = received.HasLostCommits, received.Uptime.ProcessID
 		if c.isPeerTemporary = received.IsTemporary; c.isPeerTemporary || c.member == n.identity.GetName() {
 			c.link.SetPeerProvisional()
 		}
@@ -221,6 +222,7 @@ func (n *Network) readMessages(c *connection) error {
 		n.recordGreetingLocked(c.member, received)
 		n.startObsoleteLinkLocked(c)
 	})
+	n.checkGreetingForOriginal(c, received)
 	if err := n.store.ObserveUptime(received.Uptime); err != nil && !errors.Is(err, disk.ErrFull) {
 		return err
 	}

@@ -21,7 +21,7 @@ func (n *Network) loadState(restore *readiness.RestoreProgress) (err error) {
 	var reports []*contactReport
 	source := n.store
 	n.contacts, err = loadContacts(source)
-	err = errors.Join(err, acceptedErr, checkErr, copyErr, n.recordPastDisconnects())
+	err = errors.Join(err, acceptedErr, checkErr, copyErr, n.recordPastDisconnects(), n.loadRestoreRefusal())
 	err = errors.Join(err, lossErr, localstate.Load(source, syncStatusKey, &n.syncStatus), localstate.Load(source, reportsKey, &reports))
 	err = errors.Join(err, localstate.Load(source, reachabilityKey, &n.reachability), localstate.Load(source, awaitedKey, &n.awaited), n.loadUnreceived())
 	n.savedAwaited = maps.Clone(n.awaited)

@@ -37,6 +37,7 @@ func (n *Network) recordInboundLink() {
 func (n *Network) guardStartup(expectsInboundLink bool) {
 	ctx, cancel := context.WithTimeout(n.lifetime, startupConnectTimeout)
 	defer cancel()
+	n.probeOwnAddress()
 	_ = n.waitUntil(ctx, func() bool {
 		for _, d := range n.dialers {
 			if !d.startupAttempts.isResolved {
@@ -55,6 +56,7 @@ func (n *Network) guardStartup(expectsInboundLink bool) {
 	}
 	// A founder has no first copy to wait for. If its store was lost, a commit of its address would make it appear complete.
 	if n.listener != nil && n.waitUntil(n.lifetime, func() bool { return !n.hasLostCommitsLocked() }) == nil {
+		n.finishRestore()
 		if _, err := n.publishAddress(nil); err != nil {
 			n.logger.Error("publishing the advertised address failed", "error", err)
 		}

@@ -32,6 +32,7 @@ const (
 	ProblemUpgradeThisNode = "upgrade_this_node"
 	ProblemUpgradePeer     = "upgrade_peer"
 	ProblemUploadOnly      = "upload_only"
+	ProblemOriginalRunning = "original_running"
 	ProblemFailed          = "failed"
 )
 
@@ -116,7 +117,9 @@ func (n *Network) GetSyncStatus() SyncStatus {
 	if status.State == StateSyncing && status.Problem != nil && status.Problem.Code != ProblemFailed && status.Problem.Code != ProblemUploadOnly {
 		status.Problem = nil
 	}
-	if problem := n.findVersionProblemLocked(); problem != nil && (status.Problem == nil || status.Problem.Code != ProblemRevoked) {
+	if refusal := n.store.GetCommitRefusal(); refusal != nil {
+		status.Problem = &SyncProblem{Code: ProblemOriginalRunning, Member: n.identity.GetName(), Message: refusal.Error()}
+	} else if problem := n.findVersionProblemLocked(); problem != nil && (status.Problem == nil || status.Problem.Code != ProblemRevoked) {
 		status.Problem = problem
 	} else if status.Problem == nil {
 		status.Problem = n.findRelayProblemLocked()
@@ -248,6 +251,9 @@ func (n *Network) saveSyncStatus() error {
 	n.saveMutex.Lock()
 	defer n.saveMutex.Unlock()
 	status := n.GetSyncStatus()
+	if status.Problem != nil && status.Problem.Code == ProblemOriginalRunning {
+		status.Problem = nil // the next start looks again
+	}
 	if status == n.savedSyncStatus {
 		return nil
 	}

@@ -9,6 +9,7 @@ export const syncProblems = {
   upgrade_this_node: { title: 'Cannot sync: this node needs an upgrade', remedy: 'Install the newer meshdb here. Its edits are kept, and sync afterwards.' },
   upgrade_peer: { title: 'Cannot sync: the peer needs an upgrade', remedy: 'Install this version of meshdb on the peer.' },
   upload_only: { title: 'This node only uploads, and receives no changes', remedy: 'Reach its own server. If that is lost or revoked, run meshdb sync with this one.' },
+  original_running: { title: 'This backup takes no writes: its original is running', remedy: 'To restore, stop the original and restart this node. For a drill, use meshdb detach.' },
   failed: { title: 'Cannot sync: the last attempt failed', remedy: 'If it keeps failing, tell an administrator.' },
 };
 
