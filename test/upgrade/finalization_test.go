@@ -11,6 +11,7 @@ import (
 	"meshdb/internal/app/cluster"
 	"meshdb/internal/model/commit"
 	"meshdb/internal/sync/peer"
+	"meshdb/test/harness"
 )
 
 func (m member) waitForOutdatedMembers(expectedNames ...string) {
@@ -173,4 +174,26 @@ func TestForcedFinalizationIsIncompleteUntilTheLastServerIsUpgraded(t *testing.T
 		server.waitForSyncStatus(isComplete)
 		server.requireDigestOf(first)
 	}
+}
+
+func TestServerOfAnEarlierReleaseMakesSyncIncomplete(t *testing.T) {
+	f := newFleet(t)
+	earlierBinary := harness.BuildRelease(t, commit.OldestClusterVersion-1)
+	first := f.addMember("first", earlierBinary)
+	require.NoError(t, first.Init(f.ctx))
+	second := first.startServer().enrolMember("second", earlierBinary).startServer()
+	earlier := first.enrolMember("earlier", earlierBinary).startServer()
+	f.waitUntilConverged(first, second, earlier)
+	first.upgradeBinary()
+	second.upgradeBinary()
+	first.runSQL("CREATE TABLE notes (id INT PRIMARY KEY)")
+	f.waitUntilConverged(first, second)
+	for _, upgraded := range []member{first, second} {
+		upgraded.waitForSyncStatus(func(status peer.SyncStatus) bool {
+			return hasProblem(status) && status.Problem.Code == peer.ProblemUpgradePeer && status.Problem.Member == earlier.Name && status.State == peer.StateInterrupted
+		})
+	}
+	earlier.upgradeBinary()
+	first.waitForSyncStatus(isComplete)
+	second.waitForSyncStatus(isComplete)
 }

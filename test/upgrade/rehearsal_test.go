@@ -121,6 +121,7 @@ func TestDetachedCopyIsAnotherClusterWithTheSameData(t *testing.T) {
 			require.Equal(t, "wrong; quinine; zinc", drill.runSQL("SELECT name FROM drugs ORDER BY id"))
 			drill.runCommand("upgrade", "finalize")
 			for _, joined := range []member{drill.enrolMember("joined", newBinary), drill.enrolMember("joined-scoped", newBinary, "--scope", "east").startLaptop(drill)} {
+				joined.syncWith(drill)
 				joined.requireDigestOf(drill)
 				if joined.getStatus().Scope != nil {
 					require.NoError(t, joined.openSQL("nurse", "second-password").Ping())
