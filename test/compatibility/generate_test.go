@@ -49,7 +49,7 @@ const (
 		DELETE FROM patients WHERE id = 3;
 		UPDATE patients SET email = 'shared@example.org' WHERE id = 4;
 		UPDATE patients SET min_dose = 8 WHERE id = 6;
-		ALTER TABLE patients DROP COLUMN fax;`
+		SET mesh_drop_cutoff = 'now'; ALTER TABLE patients DROP COLUMN fax;`
 	laptopOverlapScript = `
 		UPDATE patients SET phone = '555 0199' WHERE id = 1;
 		UPDATE patients SET phone = '555 0102' WHERE id = 2;

@@ -109,8 +109,8 @@ func TestConsoleCardsStateTheEffectOfEachAction(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			clinic, laptop := startDisconnectedPair(t, bedSchema+";"+test.setup)
-			clinic.runSQL(test.clinicScript)
-			laptop.runSQL(cmp.Or(test.laptopScript, "SELECT 1"))
+			clinic.runSQL(setDropCutoff + test.clinicScript)
+			laptop.runSQL(setDropCutoff + cmp.Or(test.laptopScript, "SELECT 1"))
 			laptop.syncWith(clinic)
 			test.requireCard(clinic)
 		})

@@ -15,7 +15,7 @@ func TestConsoleResolvesEachConflictKind(t *testing.T) {
 		CREATE TABLE beds (id INT PRIMARY KEY, code VARCHAR(9) UNIQUE, low INT, high INT, CHECK (low < high));
 		CREATE TABLE rooms (id INT PRIMARY KEY, note TEXT);
 		INSERT INTO beds VALUES (1, 'A1', 1, 9); INSERT INTO rooms VALUES (1, NULL)`)
-	clinic.runSQL(`UPDATE patients SET phone = '111' WHERE id = 1; DELETE FROM patients WHERE id IN (2, 3);
+	clinic.runSQL(setDropCutoff + `UPDATE patients SET phone = '111' WHERE id = 1; DELETE FROM patients WHERE id IN (2, 3);
 		INSERT INTO beds (id, code) VALUES (2, 'B1'); UPDATE beds SET low = 6 WHERE id = 1; ALTER TABLE rooms DROP COLUMN note`)
 	laptop.runSQL(`UPDATE patients SET phone = '222' WHERE id IN (1, 2); INSERT INTO prescriptions VALUES (7, 3, 'amoxicillin');
 		INSERT INTO beds (id, code) VALUES (3, 'B1'); UPDATE beds SET high = 4 WHERE id = 1; UPDATE rooms SET note = 'window'`)

@@ -176,7 +176,7 @@ func TestLazyValuesSurviveSchemaChangesOnANodeThatLacksThem(t *testing.T) {
 	for _, clause := range []string{"MODIFY note BLOB", "MODIFY note LONGTEXT", "ADD KEY (note(4))"} {
 		laptop.requireFailure("note", "sql", "ALTER TABLE visits "+clause)
 	}
-	drop := laptop.commitSQL("ALTER TABLE visits DROP note")
+	drop := laptop.commitSQL(setDropCutoff + "ALTER TABLE visits DROP note")
 	laptop.runCommand("sync", east.SyncAddress)
 	require.Contains(t, east.runCommand("changes", "--cursor", cursor), fmt.Sprintf("%d bytes", syncedPhotoBytes))
 	east.runCommand("gc")

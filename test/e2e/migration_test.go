@@ -8,7 +8,10 @@ const chartSchema = `
 CREATE TABLE charts (id INT PRIMARY KEY, name VARCHAR(40), weight VARCHAR(10), fax VARCHAR(20), number INT);
 INSERT INTO charts VALUES (1, 'Ann', '60', NULL, 101), (2, 'Bo', '70', 'old fax', 102), (3, 'Cy', '80', NULL, 103)`
 
-const chartMigration = `
+// setDropCutoff lets the rest of a script drop rows in a cluster.
+const setDropCutoff = "SET mesh_drop_cutoff = 'now';"
+
+const chartMigration = setDropCutoff + `
 ALTER TABLE charts ADD COLUMN ward INT NOT NULL DEFAULT 7;
 ALTER TABLE charts RENAME COLUMN name TO full_name;
 ALTER TABLE charts MODIFY weight INT;
@@ -66,7 +69,7 @@ func TestOneMigrationOnTwoNodesCountsOnce(t *testing.T) {
 func TestContradictoryMigrationsKeepAllData(t *testing.T) {
 	group := startDisconnectedNodes(t, chartSchema+"; CREATE TABLE drafts (id INT PRIMARY KEY)", "north", "south")
 	north, south := group[0], group[1]
-	north.runSQL("ALTER TABLE charts RENAME COLUMN name TO full_name; UPDATE charts SET full_name = 'north' WHERE id = 1; DROP TABLE drafts; RENAME TABLE charts TO records")
+	north.runSQL(setDropCutoff + "ALTER TABLE charts RENAME COLUMN name TO full_name; UPDATE charts SET full_name = 'north' WHERE id = 1; DROP TABLE drafts; RENAME TABLE charts TO records")
 	south.runSQL("ALTER TABLE charts RENAME COLUMN name TO legal_name; UPDATE charts SET legal_name = 'south' WHERE id = 2; INSERT INTO drafts VALUES (9)")
 	group.syncAll()
 	group.requireRows("SELECT id, full_name FROM records", "1|north", "2|south", "3|Cy")

@@ -200,6 +200,7 @@ func (n *Node) startServices() (err error) {
 		WaitForValueHolders: n.Network.WaitForValueHolders,
 		Scopes:              n.Network.GetScopes(),
 		FetchRow:            n.Network.FetchRow,
+		HasOtherMembers:     func() (bool, error) { return membership.HasOtherMembers(n.Store) },
 		CheckReady:          n.CheckReady,
 		Logger:              n.options.Logger,
 	})

@@ -34,6 +34,9 @@ type Handle struct {
 // GetStore returns the branch's store, which is valid until Release. The caller must not close it.
 func (h *Handle) GetStore() *store.Store { return h.source.store }
 
+// WasRefreshed reports whether the branch has received commits of the node since its creation.
+func (h *Handle) WasRefreshed() bool { return h.source.manifest.FirstID != "" }
+
 // Release ends the use of the branch. The caller has released the store's views and transactions. Later
 // calls do nothing.
 func (h *Handle) Release() { h.release() }

@@ -148,10 +148,7 @@ func (s source) addUnmergedWork(ctx context.Context, transaction *store.Transact
 	if _, err = plan.AddTo(transaction); err != nil {
 		return nil, err
 	}
-	copies, err := schemachange.ListCopySettings(commits, s.manifest.Base)
-	if err != nil {
-		return nil, err
-	}
+	copies := schemachange.ListCopySettings(commits)
 	reverts, err := history.ListRevertSettings(transaction.GetView(), commits, work.state.Base)
 	return slices.Concat([]commit.Setting{s.newMergeSetting(work, delivered)}, reverts, copies, []commit.Setting{store.NewSnapshotSetting(oldestBase)}), err
 }

@@ -1,6 +1,6 @@
 // Package schemachange applies the schema changes of SQL statements so that a migration hides nothing that it has not carried over.
 //
-// A drop covers the writes that its node holds, except those that a copy of the dropped table or column has missed. Those become
+// A drop covers the writes that its node holds, except those after its Cutoff, which a copy of the dropped table or column can have missed. Those become
 // schema conflicts, as if they had arrived after the drop. So do the rows whose conflict or review the drop would end.
 package schemachange
 
@@ -21,8 +21,9 @@ import (
 type Origin struct {
 	// DroppedTables lists the tables that the statement drops.
 	DroppedTables []commit.TableID
-	// Copies lists those that the connections of the node can have made through their clients, and that no setting records.
-	Copies []Copy
+	// Cutoff is nil if none is stated. The drop of stored values of a replicated table then covers all writes, unless RefuseDrop fails.
+	Cutoff     *Cutoff
+	RefuseDrop func(*schema.Table) error
 }
 
 // Apply is store.Transaction.ChangeSchema for a change of origin.
@@ -35,7 +36,7 @@ func Apply(ctx context.Context, transaction *store.Transaction, change schema.Ch
 			return err
 		}
 	case change.Kind == schema.KindAddForeignKey:
-		return addForeignKey(ctx, transaction, change)
+		return addForeignKey(ctx, transaction, change, origin.Cutoff)
 	case change.Kind == schema.KindCreateIndex, change.Kind == schema.KindAddCheck:
 		if err := transaction.ChangeSchema(change); err != nil {
 			return err
@@ -47,10 +48,7 @@ func Apply(ctx context.Context, transaction *store.Transaction, change schema.Ch
 		if table == nil || table.IsLocal {
 			return nil, nil
 		}
-		d := drop{
-			ctx: ctx, view: view, rows: view.NewRowReaders(), table: table, connectionCopies: origin.Copies,
-			runSnapshots: map[runID][]runSnapshot{}, missed: map[causal.Dot]bool{}, contested: store.ContestedRows{},
-		}
+		d := drop{ctx: ctx, view: view, rows: view.NewRowReaders(), table: table, contested: store.ContestedRows{}}
 		defer d.rows.Close()
 		d.isLive = func(other *schema.Table) bool {
 			return catalog.Tables[other.ID].Drop == nil && !slices.Contains(origin.DroppedTables, other.ID) &&
@@ -60,9 +58,17 @@ func Apply(ctx context.Context, transaction *store.Transaction, change schema.Ch
 			if d.column = findLiveColumn(table, change.Column); d.column == nil {
 				return nil, nil
 			}
-			d.columnDefault = d.column.FindConstantDefault()
 		}
-		missed, err := d.inspectRows()
+		var missed []causal.Dot
+		var err error
+		if origin.Cutoff != nil {
+			missed, err = d.findMissedWrites(origin.Cutoff)
+		} else if d.column == nil || d.column.IsStored {
+			err = origin.RefuseDrop(table)
+		}
+		if err == nil {
+			err = d.contestOpenRows()
+		}
 		transaction.ContestDrop(table.ID, d.contested)
 		return missed, err
 	})

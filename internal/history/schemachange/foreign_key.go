@@ -12,7 +12,7 @@ import (
 	"meshdb/internal/storage/store"
 )
 
-func addForeignKey(ctx context.Context, transaction *store.Transaction, change schema.Change) error {
+func addForeignKey(ctx context.Context, transaction *store.Transaction, change schema.Change, cutoff *Cutoff) error {
 	planned, catalog, err := transaction.GetCatalog().Plan(change, nil)
 	if err != nil {
 		return err
@@ -20,7 +20,9 @@ func addForeignKey(ctx context.Context, transaction *store.Transaction, change s
 	keys := catalog.Tables[planned.Table].ForeignKeys
 	if index := slices.IndexFunc(keys, func(key *schema.ForeignKey) bool { return key.ID == planned.NewForeignKey.ID }); index >= 0 && keys[index].Parent != nil {
 		if key := keys[index]; key.HasMoved() {
-			err = distrustConcurrentChildren(ctx, transaction, catalog, key)
+			if err = distrustConcurrentChildren(ctx, transaction, catalog, key); cutoff != nil {
+				transaction.DistrustParents(key.ID, cutoff.isMissed)
+			}
 		} else if key.ParentIndex == key.Parent.Primary && key.RefersToUniqueKey() {
 			change.CopyMasks, err = listCopyMasks(ctx, transaction.GetView(), key.Parent)
 		}
@@ -55,7 +57,7 @@ func listCopyMasks(ctx context.Context, view *store.View, parent *schema.Table) 
 }
 
 // distrustConcurrentChildren precedes the addition of key, which has moved. The migration cannot have matched to the new parents a reference
-// that is concurrent with the creation of their table, or with the drop of the former foreign key, nor one to a row that its copy has missed.
+// that is concurrent with the creation of their table, or with the drop of the former foreign key, nor one to a row that took a used key after that creation.
 func distrustConcurrentChildren(ctx context.Context, transaction *store.Transaction, catalog *schema.Catalog, key *schema.ForeignKey) error {
 	view, former := transaction.GetView(), key.FormerTargets[len(key.FormerTargets)-1]
 	creation, _ := catalog.GetCreation(key.Parent.ID, key.ParentColumns[0].ID)
@@ -66,13 +68,9 @@ func distrustConcurrentChildren(ctx context.Context, transaction *store.Transact
 		} else if order != nil {
 			transaction.DistrustReferences(key.ID, order.isConcurrent)
 		}
-	}
-	records, err := loadCopyRecords(view, former.Table)
-	for _, record := range records {
-		if record.Target == key.Parent.ID && record.TargetColumn == 0 && !slices.ContainsFunc(records, func(later copyRecord) bool { return later.repeats(view, &record) }) {
-			snapshot := view.Store.GetGraph().Expand(record.Snapshot)
-			transaction.DistrustParents(key.ID, func(writer causal.Dot) bool { return writer != record.writer && !snapshot.Covers(writer) })
+		if order != nil && step == creation {
+			transaction.DistrustParents(key.ID, func(writer causal.Dot) bool { return !order.isAncestor(writer) })
 		}
 	}
-	return err
+	return nil
 }

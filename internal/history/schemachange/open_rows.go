@@ -12,14 +12,14 @@ import (
 
 // contestOpenRows adds to d.contested the rows that await a decision which the drop would end. A copy of their reference means whichever
 // parent has its value and is on no review list, and a concurrent restore would close the conflict of a deleted row's edit.
-func (d *drop) contestOpenRows(isCopied bool) error {
+func (d *drop) contestOpenRows() error {
 	keys := d.listDroppedReferences()
 	for _, key := range keys {
 		if err := d.contestDoubtfulChildren(key); err != nil {
 			return err
 		}
 	}
-	if isCopied && len(keys) > 0 {
+	if len(keys) > 0 {
 		unreviewed, err := history.ListUnreviewedRows(d.ctx, d.view, keys)
 		if err != nil {
 			return err

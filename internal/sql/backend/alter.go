@@ -14,6 +14,7 @@ import (
 	"meshdb/internal/model/schema"
 	"meshdb/internal/model/typing"
 	"meshdb/internal/model/value"
+	"meshdb/internal/storage/store"
 )
 
 // alteration is one clause of ALTER TABLE, applied to the table as the earlier clauses left it.
@@ -389,4 +390,14 @@ func (a alteration) dropCheck(node *plan.DropCheck) error {
 		return sql.ErrCantDropFieldOrKey.New(node.Name)
 	}
 	return nil
+}
+
+// hasRows reports whether the transaction sees a row in table.
+func (s *source) hasRows(table *schema.Table) (bool, error) {
+	rows, err := s.Scan(table, table.Primary, store.KeyRange{})
+	if err != nil {
+		return false, err
+	}
+	hasRows := rows.Next()
+	return hasRows, rows.Close()
 }

@@ -23,7 +23,8 @@ import (
 func (t assignmentTracer) traceBackfills(assignments []sql.Expression) {
 	statement := &getTransaction(t.ctx).Statement
 	setsOriginalColumn := t.setsOriginalColumn(assignments)
-	t.visitAssignments(assignments, func(field *expression.GetField, operand sql.Expression, target *table, column *schema.Column) {
+	t.visitAssignments(assignments, func(index int, target *table, column *schema.Column) {
+		field, operand := assignments[index].Children()[0].(*expression.GetField), assignments[index].Children()[1]
 		definition := target.definition
 		if !isAddedColumn(target, column) || statement.computedColumns.contains(definition, column) {
 			return
@@ -49,7 +50,8 @@ func (t assignmentTracer) traceUpsertBackfills(assignments []sql.Expression, sou
 	if !slices.ContainsFunc(t.listTables(source), isReplicatedTable) || t.setsOriginalColumn(assignments) {
 		return
 	}
-	t.visitAssignments(assignments, func(_ *expression.GetField, operand sql.Expression, target *table, column *schema.Column) {
+	t.visitAssignments(assignments, func(index int, target *table, column *schema.Column) {
+		operand := assignments[index].Children()[1]
 		if !t.hasInput(operand) || (columnTracer{t.ctx, target.definition, column}).isInUpsertOperand(operand, t.root, source) {
 			return
 		}
@@ -60,18 +62,20 @@ func (t assignmentTracer) traceUpsertBackfills(assignments []sql.Expression, sou
 }
 
 func (t assignmentTracer) setsOriginalColumn(assignments []sql.Expression) (found bool) {
-	t.visitAssignments(assignments, func(_ *expression.GetField, _ sql.Expression, target *table, column *schema.Column) {
+	t.visitAssignments(assignments, func(_ int, target *table, column *schema.Column) {
 		found = found || !isAddedColumn(target, column)
 	})
 	return found
 }
 
-// visitAssignments calls visit for each stored table that one of assignments writes. column is nil if the table lacks it.
-func (t assignmentTracer) visitAssignments(assignments []sql.Expression, visit func(field *expression.GetField, operand sql.Expression, target *table, column *schema.Column)) {
-	for _, assignment := range assignments {
+// visitAssignments calls visit for each stored table that one of assignments writes.
+func (t assignmentTracer) visitAssignments(assignments []sql.Expression, visit func(index int, target *table, column *schema.Column)) {
+	for index, assignment := range assignments {
 		if field, isField := assignment.Children()[0].(*expression.GetField); isField {
 			for _, target := range t.listTables(t.findSource(field)) {
-				visit(field, assignment.Children()[1], target, target.definition.GetColumn(field.Name()))
+				if column := target.definition.GetColumn(field.Name()); column != nil {
+					visit(index, target, column)
+				}
 			}
 		}
 	}

@@ -1,7 +1,6 @@
 package backend
 
 import (
-	"cmp"
 	"slices"
 	"strings"
 
@@ -19,11 +18,8 @@ func TraceCopies(ctx *sql.Context, insert *plan.InsertInto, origins []*sql.Colum
 	tracer, transaction := assignmentTracer{ctx: ctx}, getTransaction(ctx)
 	sources := tracer.listTables(insert.Source)
 	for _, target := range tracer.listTables(insert.Destination) {
-		if err := tracer.traceTemporaryTables(insert.Source, target, 0); err != nil {
-			return err
-		}
 		for _, source := range sources {
-			if err := cmp.Or(tracer.recordRowCopy(insert, origins, source, target), tracer.recordUpsertCopies(insert, origins, source, target)); err != nil {
+			if err := tracer.recordLocalRowCopy(insert, origins, source, target); err != nil {
 				return err
 			}
 			showsColumn := func(origin *sql.Column, column *schema.Column) bool {

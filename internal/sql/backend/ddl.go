@@ -47,9 +47,12 @@ func changeSchema(ctx *sql.Context, branchName string, changes ...schema.Change)
 	if err != nil {
 		return err
 	}
+	t := getTransaction(ctx)
+	origin := schemachange.Origin{
+		DroppedTables: t.Statement.droppedTables, Cutoff: t.getDropCutoff(source), RefuseDrop: func(table *schema.Table) error { return t.provider.refuseDrop(source, table) },
+	}
 	for _, change := range changes {
 		before := source.GetCatalog()
-		origin := schemachange.Origin{DroppedTables: getTransaction(ctx).Statement.droppedTables, Copies: getTransaction(ctx).listClientCopies(source, &change)}
 		if err := schemachange.Apply(ctx, source.Transaction, change, origin); err != nil {
 			return err
 		}

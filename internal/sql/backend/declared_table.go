@@ -207,9 +207,6 @@ func (t declaredTable) Truncate(ctx *sql.Context) (int, error) {
 		return 0, err
 	}
 	source, err := getTransaction(ctx).openForWrite(ctx, t.branchName)
-	if err == nil {
-		err = assignmentTracer{ctx: ctx}.recordClearing(t.table, 0)
-	}
 	if err != nil {
 		return 0, err
 	}
@@ -217,7 +214,6 @@ func (t declaredTable) Truncate(ctx *sql.Context) (int, error) {
 	if err != nil {
 		return 0, err
 	}
-	getTransaction(ctx).clientCopies.traceScannedWrite(t.definition.ID, false)
 	for err == nil && rows.Next() {
 		err = source.Delete(t.definition, rows.GetKey())
 	}

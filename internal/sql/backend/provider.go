@@ -35,7 +35,7 @@ type Provider struct {
 	keys     *autoincrement.Generator
 	rowIDs   rowIDGenerator
 	tables   tableCache
-	copies   nodeCopies
+	drops    dropSettings
 
 	rowLocks       rowlock.Manager
 	isScoped       bool

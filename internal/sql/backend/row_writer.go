@@ -56,9 +56,6 @@ func (w rowWriter) writeRow(table *schema.Table, before, after []value.Value) er
 	if err := w.lockNewEntries(table, before, after, hasNewKey); err != nil {
 		return err
 	}
-	if err := w.traceWrite(table, before, after); err != nil {
-		return err
-	}
 	if before != nil && hasNewKey {
 		if err := w.checkMovedReferences(table, before, after); err != nil {
 			return err
@@ -76,8 +73,11 @@ func (w rowWriter) deleteRow(table *schema.Table, before []value.Value) error {
 	if err := cmp.Or(w.checkWriteRights(table, before, nil), w.checkOutsideInserts(table, before)); err != nil {
 		return err
 	}
-	if err := w.traceWrite(table, before, nil); err != nil {
-		return err
+	if recorded := &w.transaction.Statement.uncheckedTables; !w.checksForeignKeys && len(table.ReferencedBy) > 0 && !table.IsLocal && !slices.Contains(*recorded, table.ID) {
+		*recorded = append(*recorded, table.ID)
+		if err := w.source.RecordUncheckedDeletion(table.ID); err != nil {
+			return err
+		}
 	}
 	if err := w.source.Delete(table, table.AppendKey(nil, table.Primary, before)); err != nil {
 		return err

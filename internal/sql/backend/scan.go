@@ -31,7 +31,6 @@ func (t *table) openScan(ctx *sql.Context, lookup sql.IndexLookup) (_ sql.RowIte
 	}
 	if t.past == nil {
 		scan.recordRead()
-		scan.recordClientRead(lookup)
 	}
 	if lookup.IsEmptyRange {
 		return scan, nil
@@ -42,9 +41,6 @@ func (t *table) openScan(ctx *sql.Context, lookup sql.IndexLookup) (_ sql.RowIte
 	} else {
 		index := lookup.Index.(*Index)
 		scan.index, scan.remaining = index.definition, index.getKeyRanges(ctx, lookup)
-		if scan.index == t.definition.Primary && !scan.transaction.Statement.IsQuery && !selectsByEquality(lookup) {
-			scan.transaction.Statement.searchesKeyRange = true
-		}
 		if statement := &scan.transaction.Statement; t.allowsTableScan && !statement.LocksRows && (scan.isOnlySearch() || !scan.transaction.locksInput(t)) &&
 			(statement.SearchedTable == "" || scan.transaction.isolation != RepeatableRead) { // it would lock the whole table
 			err = scan.avoidWideRanges()

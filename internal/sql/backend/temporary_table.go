@@ -40,8 +40,6 @@ type temporaryTable struct {
 	isChanged        bool
 	lastKey          uint64 // of AUTO_INCREMENT
 	replacedRowCount int
-	// inputs lists the reads of replicated tables from which statements have filled the table.
-	inputs []tableRead
 }
 
 // IsTemporary implements sql.TemporaryTable.
@@ -169,7 +167,7 @@ func (t *Transaction) DropTemporaryTable(name TableName) {
 func (t *Transaction) TruncateTemporaryTable(name TableName) {
 	emptied := t.findTemporaryTable(name)
 	emptied.replaceTransaction(t.provider.store.BeginDetached(emptied.GetCatalog()))
-	emptied.isChanged, emptied.lastKey, emptied.replacedRowCount, emptied.inputs = true, 0, 0, nil
+	emptied.isChanged, emptied.lastKey, emptied.replacedRowCount = true, 0, 0
 }
 
 // DropTemporaryTables removes all of the session's temporary tables.

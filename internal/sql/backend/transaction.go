@@ -12,7 +12,6 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"meshdb/internal/history/conflict"
-	"meshdb/internal/history/schemachange"
 	"meshdb/internal/model/causal"
 	"meshdb/internal/model/commit"
 	"meshdb/internal/model/merge"
@@ -141,15 +140,10 @@ type Statement struct {
 	hasFunctionTotal bool
 	// copySources has, by the table of an INSERT, the one that TraceCopies found.
 	copySources map[commit.TableID]commit.TableID
-	// copiedTables lists the targets of the statement's recorded copies.
-	copiedTables []commit.TableID
 	// droppedTables lists those of DROP TABLE.
 	droppedTables []commit.TableID
-	// deletedTables lists those in which the statement has deleted a row. searchesKeyRange is true once it has scanned a range of primary keys.
-	deletedTables    []commit.TableID
-	searchesKeyRange bool
-	// isClearing is true if the statement deletes all rows of a table, or sets a column to NULL in all.
-	isClearing bool
+	// uncheckedTables lists those in which the statement has deleted a parent without foreign key checks.
+	uncheckedTables []commit.TableID
 }
 
 // RowCounts counts the writes of an INSERT or REPLACE to the table that it names.
@@ -203,9 +197,6 @@ type Transaction struct {
 	// editedTables holds the tables in which the session has written a row.
 	editedTables []commit.TableID
 	readNumbers  readNumbers
-	clientCopies clientCopies
-	// connectionID is zero until traceDeletion needs it.
-	connectionID uint64
 
 	rowLocks    *rowlock.Owner
 	isolation   Isolation
@@ -213,6 +204,10 @@ type Transaction struct {
 	entryBuffer []byte
 
 	scopeReads scopeReads
+
+	// dropCutoff is nil unless the connection has set its own. ownCommits has its latest commits to the node, in their order.
+	dropCutoff *dropCutoff
+	ownCommits []causal.Range
 
 	pastTables map[string]*PastTable // see AddPastTable
 
@@ -245,8 +240,6 @@ type source struct {
 	allowsOrphans, allowsDuplicates, allowsInvalidRows bool
 	// lockedColumns holds the columns that the transaction has read since its first SELECT ... FOR UPDATE.
 	lockedColumns columnSet
-	// copies lists those that the transaction's statements have made, until it changes their source.
-	copies []schemachange.Copy
 	// reads is what the earlier statements have read. If isPinned, that can be anything.
 	reads, statementReads         store.ReadSet
 	isPinned, isPinnedByStatement bool
@@ -513,7 +506,6 @@ func (t *Transaction) Commit(ctx *sql.Context, author, message string) (_ Commit
 	if err := t.provider.keys.PrepareCommit(written.branchName != ""); err != nil {
 		return CommitResult{BranchName: written.branchName}, err
 	}
-	t.publishCopies(written)
 	result, err := written.Commit(ctx, options)
 	if broken, ok := errors.AsType[*store.ConstraintError](err); ok {
 		err = convertConflict(broken.Conflict)

@@ -59,6 +59,8 @@ type Options struct {
 	Scopes scope.Authority
 	// FetchRow implements mesh_fetch_row on a scoped node. An empty databaseName is that of the root table.
 	FetchRow func(ctx context.Context, databaseName, tableName, columnName, value string) error
+	// HasOtherMembers, if set, reports whether a drop needs mesh_drop_cutoff.
+	HasOtherMembers func() (bool, error)
 	// CheckReady, if set, is called before each command and each commit, which fails with its error.
 	CheckReady func() error
 	Logger     *slog.Logger
@@ -107,6 +109,7 @@ func New(options Options) (_ *Engine, err error) {
 	e := &Engine{options: options, provider: backend.NewProvider(options.Store, options.Branches, options.Keys), sessions: map[uint32]*Session{}}
 	e.memory.MaxStatementBytes, e.memory.MaxTotalBytes = maxStatementMemoryBytes, maxTotalMemoryBytes
 	e.provider.SetScopeAuthority(options.Scopes)
+	e.provider.RequireDropCutoffs(options.HasOtherMembers)
 	e.memory.MaxSpilledBytes, e.memory.NewSorter = maxSpilledBytes, options.Store.NewRecordSorter
 	e.sessionMemory.maxSessionBytes, e.sessionMemory.maxTotalBytes = maxSessionBytes, maxTotalSessionBytes
 	e.longStatementDuration = defaultLongStatementDuration

@@ -106,7 +106,7 @@ func (nodeInterceptor) Build(ctx *sql.Context, node sql.Node, row sql.Row) (sql.
 		}
 	case *plan.DeleteFrom:
 		s.bufferIfRereading(ctx, node.Child)
-		return nil, cmp.Or(refuseGrantTables(node.GetDeleteTargets()...), checkSafeUpdate(ctx, node), s.enableDeleteTriggers(ctx, node), backend.TraceClearing(ctx, node.Child))
+		return nil, cmp.Or(refuseGrantTables(node.GetDeleteTargets()...), checkSafeUpdate(ctx, node), s.enableDeleteTriggers(ctx, node))
 	case *plan.Truncate:
 		return nil, refuseGrantTables(node.Child)
 	case *plan.Update:

@@ -45,20 +45,6 @@ func TestDropOfACopiedLocalTableListsTheRowsOfOtherNodes(t *testing.T) {
 	peer.root.requireRows(list)
 }
 
-func TestDropListsNoEditThatALaterBatchHasConverted(t *testing.T) {
-	const edit = "UPDATE rx SET dose = 987 WHERE id IN (1, 3)"
-	for _, steps := range [][3]string{
-		{"ALTER TABLE rx ADD mg INT;", "UPDATE rx SET mg = dose * 10", dropDoseColumn},
-		{"CREATE TABLE rx2 LIKE rx;", "INSERT INTO rx2 SELECT id, drug, dose * 10 FROM rx", dropDoseTable},
-	} {
-		first, rest := steps[0]+steps[1]+" WHERE id < 2", steps[1]+" WHERE id >= 2;"+steps[2]
-		runDropAfterEdit(t, "SELECT 1", first, "UPDATE rx SET dose = 987 WHERE id = 3", rest, func(session testSession, _ bool) { session.requireRows(listConflicts) })
-		runDropAfterEdit(t, "SELECT 1", first, edit, rest, func(session testSession, _ bool) { session.requireRows(listSchemaConflict+" LIMIT 1", "[1]") })
-	}
-	// A later edit of the new column is no batch.
-	newTestNode(t).root.requireRows(doseSetup+";"+copyDoseColumn+";"+editDose+"; UPDATE rx SET mg = 1 WHERE id = 1;"+dropDoseColumn+";"+listSchemaConflict, "[1]")
-}
-
 func TestRestoreOfARowThatIsOlderThanItsForeignKeyOpensAConflict(t *testing.T) {
 	const migration = `DELETE FROM rx WHERE id = 1; CREATE TABLE clinics (id INT PRIMARY KEY); INSERT INTO clinics VALUES (5);
 		ALTER TABLE rx ADD clinic INT NOT NULL; UPDATE rx SET clinic = 5; ALTER TABLE rx ADD FOREIGN KEY (clinic) REFERENCES clinics (id)`

@@ -8,6 +8,7 @@ import (
 )
 
 const (
+	setCutoff       = "SET mesh_drop_cutoff = 'now';"
 	editDose        = "UPDATE rx SET dose = 987 WHERE id = 1"
 	listDoseDetails = "SELECT row_key, detail LIKE '%987%' FROM mesh_conflicts ORDER BY CAST(row_key AS CHAR)"
 	// An application reads the rows, and writes converted values.
@@ -16,13 +17,13 @@ const (
 )
 
 // runDropAfterEdit runs copying, write and drop in four ways: write comes from a peer or another connection, and drop from the connection of
-// copying or from the peer.
-func runDropAfterEdit(t *testing.T, setup, copying, write, drop string, check func(session testSession, isSameConnection bool)) {
+// copying or from the peer. Its cutoff precedes copying.
+func runDropAfterEdit(t *testing.T, setup, copying, write, drop string, check func(testSession)) {
 	for _, isRemoteWrite := range []bool{false, true} {
 		for _, isSameConnection := range []bool{false, true} {
-			node, peer := mergeScripts(t, doseSetup+";"+setup, copying, "SELECT 1")
+			node, peer := mergeScripts(t, doseSetup+";"+setup, setCutoff+copying, setCutoff+"SELECT 1")
 			if isRemoteWrite {
-				peer.root.execute(write)
+				peer.openSession("root", "main").execute(write)
 			} else {
 				node.openSession("root", "main").execute(write)
 			}
@@ -33,7 +34,7 @@ func runDropAfterEdit(t *testing.T, setup, copying, write, drop string, check fu
 			}
 			session.execute(drop)
 			node.syncWith(peer)
-			check(session, isSameConnection)
+			check(session)
 			session.requireRows("CALL mesh_resolve_all('keep');" + listConflicts)
 		}
 	}
@@ -66,85 +67,32 @@ func TestDropListsTheEditThatAnyCopyMissed(t *testing.T) {
 			if test[0] == older {
 				write = "UPDATE tmp SET dose = 987 WHERE id = 1"
 			}
-			runDropAfterEdit(t, test[0], test[1], write, test[2], func(session testSession, _ bool) { session.requireRows(listDoseDetails, "[1] 1") })
-			runDropAfterEdit(t, test[0], test[1], none, test[2], func(session testSession, _ bool) { session.requireRows(listDoseDetails) })
+			runDropAfterEdit(t, test[0], test[1], write, test[2], func(session testSession) { session.requireRows(listDoseDetails, "[1] 1") })
+			runDropAfterEdit(t, test[0], test[1], none, test[2], func(session testSession) { session.requireRows(listDoseDetails) })
 		})
 	}
 }
 
 func TestDropListsTheEditThatItsConnectionMissedInAFewRows(t *testing.T) {
 	const saveRows = "ALTER TABLE rx ADD mg INT; SELECT * FROM rx; UPDATE rx SET drug = 'a', dose = 5, mg = 50 WHERE id = 1"
-	runDropAfterEdit(t, "SELECT 1", saveRows, editDose, dropDoseColumn, func(session testSession, isSameConnection bool) {
-		if isSameConnection {
-			session.requireRows(listDoseDetails, "[1] 1")
-		}
-	})
+	runDropAfterEdit(t, "SELECT 1", saveRows, editDose, dropDoseColumn, func(session testSession) { session.requireRows(listDoseDetails, "[1] 1") })
 }
 
 func TestClearingHidesNoMissedInsertOrDeletion(t *testing.T) {
 	const writes = "DELETE FROM rx WHERE id = 2; INSERT INTO rx VALUES (4, 'd', 987); UPDATE rx SET id = 8 WHERE id = 3"
 	runDropAfterEdit(t, "SELECT 1", "CREATE TABLE rx2 (k INT, id INT, drug TEXT, dose INT, PRIMARY KEY (k, id)); INSERT INTO rx2 SELECT 0, rx.* FROM rx", writes, "TRUNCATE rx;"+dropDoseTable,
-		func(session testSession, _ bool) {
+		func(session testSession) {
 			session.requireRows(listDoseDetails, "[2] 0", "[4] 1", "[8] 0")
 		})
-}
-
-func TestDropListsTheEditThatFollowsTheCopyInItsTransaction(t *testing.T) {
-	const createTable, copyRows = "CREATE TABLE rx2 LIKE rx; BEGIN;", "INSERT INTO rx2 SELECT * FROM rx"
-	const addColumn, copyValues = "ALTER TABLE rx ADD mg INT; BEGIN;", "UPDATE rx SET mg = dose * 10"
-	const fillTemporary, copyTemporary = "CREATE TEMPORARY TABLE c AS SELECT id, dose * 10 n FROM rx;", "UPDATE rx JOIN c USING (id) SET mg = n"
-	for script, expected := range map[string][]string{
-		createTable + copyRows + ";" + editDose + "; COMMIT;" + dropDoseTable:                                                           {"[1]"},
-		createTable + copyRows + "; DELETE FROM rx WHERE id = 2; COMMIT;" + dropDoseTable:                                               {"[2]"},
-		createTable + copyRows + " WHERE id > 1; COMMIT; BEGIN;" + copyRows + " WHERE id = 1;" + editDose + "; COMMIT;" + dropDoseTable: {"[1]"},
-		addColumn + copyValues + ";" + editDose + "; COMMIT;" + dropDoseColumn:                                                          {"[1]"},
-		addColumn + fillTemporary + editDose + ";" + copyTemporary + "; COMMIT;" + dropDoseColumn:                                       {"[1]"},
-		createTable + editDose + ";" + copyRows + "; COMMIT;" + dropDoseTable:                                                           nil,
-		createTable + copyRows + "; DELETE FROM rx; COMMIT;" + dropDoseTable:                                                            nil,
-		createTable + copyRows + ";" + editDose + "; UPDATE rx2 SET dose = 987 WHERE id = 1; COMMIT;" + dropDoseTable:                   nil,
-		addColumn + editDose + ";" + copyValues + "; COMMIT;" + dropDoseColumn:                                                          nil,
-		addColumn + copyValues + ";" + editDose + ";" + copyValues + "; COMMIT;" + dropDoseColumn:                                       nil,
-		addColumn + copyValues + "; UPDATE rx SET dose = 1, mg = 10; COMMIT;" + dropDoseColumn:                                          nil,
-		addColumn + copyValues + "; UPDATE rx SET dose = NULL; COMMIT;" + dropDoseColumn:                                                nil,
-		addColumn + copyValues + ", dose = NULL; COMMIT;" + dropDoseColumn:                                                              nil,
-	} {
-		t.Run(script, func(t *testing.T) {
-			newTestNode(t).root.requireRows(doseSetup+";"+script+";"+listSchemaConflict, expected...)
-		})
-	}
-}
-
-func TestDropAfterOrdinaryWorkOpensNoConflict(t *testing.T) {
-	const loadStaging = "INSERT INTO total SELECT id + 100, UPPER(drug), dose * 2 FROM rx; TRUNCATE rx;"
-	const moveRow = "BEGIN; INSERT INTO total (drug, dose) SELECT drug, dose + 1 FROM rx; DELETE FROM rx; COMMIT;"
-	const createTotal = "CREATE TABLE total (id INT AUTO_INCREMENT PRIMARY KEY, drug TEXT, dose INT);"
-	for _, test := range [][3]string{
-		{"SELECT * FROM rx", editDose, dropDoseTable},
-		{"SELECT * FROM rx; UPDATE rx SET drug = 'e'", editDose, dropDoseColumn},
-		{"SELECT * FROM rx; ALTER TABLE rx ADD flag INT DEFAULT 0", editDose, dropDoseColumn},
-		{"ALTER TABLE rx ADD code TEXT; SELECT id, drug FROM rx; UPDATE rx SET code = 'A' WHERE id = 1; UPDATE rx SET code = 'B' WHERE id = 2", "SELECT 1", dropDoseColumn},
-		{"ALTER TABLE rx ADD flag INT; SELECT * FROM rx; UPDATE rx SET flag = 1 WHERE id = 2; UPDATE rx SET dose = 0 WHERE id = 3", editDose, dropDoseColumn},
-		{"CREATE TABLE b (id INT PRIMARY KEY, x INT); INSERT INTO b VALUES (1, 0), (2, 0), (3, 1)", editDose, dropDoseTable},
-		{createTotal + "INSERT INTO total VALUES (1, '', 0); INSERT INTO total (dose) SELECT dose FROM rx WHERE id = 2", editDose, dropDoseColumn},
-		{"CREATE TEMPORARY TABLE report AS SELECT * FROM rx; SELECT * FROM report", editDose, dropDoseTable},
-		{createTotal + loadStaging + "INSERT INTO rx VALUES (4, 'd', 1), (5, 'e', 9);" + loadStaging, "INSERT INTO rx VALUES (6, 'f', 1), (7, 'g', 9)", loadStaging + dropDoseTable},
-		{"CREATE TABLE old LIKE rx; BEGIN; INSERT INTO old SELECT * FROM rx WHERE id = 1; DELETE FROM rx WHERE id = 1; COMMIT",
-			"BEGIN; INSERT INTO old SELECT * FROM rx WHERE id = 2; DELETE FROM rx WHERE id = 2; COMMIT", dropDoseTable},
-		{createTotal + moveRow + "INSERT INTO rx VALUES (4, 'd', 1);" + moveRow + "DELETE FROM total;", "INSERT INTO rx VALUES (6, 'f', 1)", moveRow + dropDoseTable},
-	} {
-		t.Run(test[0]+";"+test[2], func(t *testing.T) {
-			runDropAfterEdit(t, "SELECT 1", test[0], test[1], test[2], func(session testSession, _ bool) { session.requireRows(listConflicts) })
-		})
-	}
 }
 
 func TestClearedEditOfABranchOrASumIsListed(t *testing.T) {
 	const onBranch, merge = "CALL mesh_branch('b'); USE `main@b`;", "; USE main; CALL mesh_merge('b');"
 	for _, steps := range [][2]string{{copyDoseTable, "TRUNCATE rx;" + dropDoseTable}, {copyDoseColumn, "UPDATE rx SET dose = NULL;" + dropDoseColumn}} {
-		require.Contains(t, newTestNode(t).root.execute(doseSetup+";"+steps[0]+";"+editDose+";"+onBranch+steps[1]+merge+listDoseDetails), "[1] 1")
-		newTestNode(t).root.requireRows(doseSetup + ";" + steps[0] + ";" + onBranch + steps[1] + merge + listConflicts)
-		newTestNode(t).root.requireRows(doseSetup+"; ALTER TABLE rx MODIFY dose INT COMMENT 'mesh:merge=sum';"+steps[0]+
-			"; UPDATE rx SET dose = dose + 982 WHERE id = 1;"+steps[1]+";"+listSchemaConflict, "[1]")
+		require.Contains(t, runOnConnections(t, "admin: "+steps[0], "user: "+editDose, "admin: "+onBranch+steps[1]+merge+"SELECT 1").execute(listDoseDetails), "[1] 1")
+		runOnConnections(t, "admin: "+steps[0], "admin: "+onBranch+steps[1]+merge+"SELECT 1").requireRows(listConflicts)
+		runOnConnections(t, "admin: ALTER TABLE rx MODIFY dose INT COMMENT 'mesh:merge=sum'", "admin: "+steps[0], "user: UPDATE rx SET dose = dose + 982 WHERE id = 1", "admin: "+steps[1]).
+			requireRows(listSchemaConflict, "[1]")
 	}
 }
 
@@ -158,7 +106,7 @@ func TestDropListsTheEditThatARunHasNotReadAlthoughItsCommitFollows(t *testing.T
 		for _, clearing := range []string{"", "TRUNCATE rx;"} {
 			t.Run(steps[0]+clearing, func(t *testing.T) {
 				node, peer := mergeScripts(t, doseSetup, "SELECT 1", "SELECT 1")
-				node.root.execute(steps[0] + "SELECT 1")
+				node.root.execute(setCutoff + steps[0] + "SELECT 1")
 				peer.root.execute(editDose)
 				node.syncWith(peer)
 				node.root.requireRows(steps[1]+clearing+dropDoseTable+";"+listDoseDetails, "[1] 1")
@@ -183,45 +131,28 @@ func TestApplicationsClearingIsAMissedWrite(t *testing.T) {
 		{copyDoseColumn, editDose, "UPDATE rx SET mg = mg + 1; UPDATE rx SET dose = NULL;" + dropDoseColumn},
 	} {
 		t.Run(test[1]+";"+test[2], func(t *testing.T) {
-			runDropAfterEdit(t, "SELECT 1", test[0], test[1], test[2], func(session testSession, _ bool) {
+			runDropAfterEdit(t, "SELECT 1", test[0], test[1], test[2], func(session testSession) {
 				require.Contains(t, session.execute("SELECT row_key FROM mesh_conflicts"), "[1]")
 			})
 		})
 	}
 	for _, steps := range [][3]string{{copyDoseColumn, "UPDATE rx SET dose = NULL", dropDoseColumn}, {renamed, "DELETE FROM rx", dropDoseTable}} {
-		// The clearing has not seen the copy, or is of a third node.
-		_, peer := mergeScripts(t, doseSetup, steps[0], steps[1])
-		peer.root.requireRows(steps[2]+";"+listSchemaConflict, "[1]", "[2]", "[3]")
-		node, peer := mergeScripts(t, doseSetup, steps[0], "SELECT 1")
-		peer.root.execute(steps[1])
-		node.syncWith(peer)
+		// The clearing is another node's.
+		node, _ := mergeScripts(t, doseSetup, setCutoff+steps[0], steps[1])
 		node.root.requireRows(steps[2]+";"+listSchemaConflict, "[1]", "[2]", "[3]")
 
 		// Two nodes clear an edit.
-		node, peer = mergeScripts(t, doseSetup, steps[0], editDose)
+		node, peer := mergeScripts(t, doseSetup, setCutoff+steps[0], editDose)
 		node.root.execute(steps[1])
 		peer.root.execute(steps[1])
 		node.syncWith(peer)
-		peer.root.requireRows(steps[2]+";"+listDoseDetails, "[1] 1")
+		require.Contains(t, node.root.execute(steps[2]+";"+listDoseDetails), "[1] 1")
 
-		node, peer = mergeScripts(t, doseSetup, steps[0], editDose)
+		node, peer = mergeScripts(t, doseSetup, setCutoff+steps[0], editDose)
 		node.root.execute(steps[1])
 		node.syncWith(peer)
 		node.node.CollectAll()
-		require.Contains(t, node.root.execute(steps[2]+";"+listSchemaConflict), "[1]")
+		_, err := node.root.run(steps[2])
+		require.ErrorContains(t, err, "what that replaced after the cutoff is unknown")
 	}
-}
-
-func TestRepeatedCopyOfNoRowMakesNoCommit(t *testing.T) {
-	const poll = "INSERT INTO rx2 SELECT * FROM rx WHERE dose > 100;"
-	session := newTestNode(t).root
-	session.execute(doseSetup + "; CREATE TABLE rx2 LIKE rx;" + poll + "UPDATE rx SET drug = NULL")
-	last := session.getLastCommit()
-	session.execute(poll + "UPDATE rx SET drug = NULL")
-	require.Equal(t, last, session.getLastCommit())
-}
-
-func TestMissedWriteListsNoRowOfALaterBatchOfDeletions(t *testing.T) {
-	const moreRows, batches = "INSERT INTO rx VALUES (4, 'd', 1), (5, 'e', 1)", "DELETE FROM rx WHERE id < 4; DELETE FROM rx WHERE id >= 4;"
-	newTestNode(t).root.requireRows(doseSetup+";"+moreRows+";"+copyDoseTable+"; DELETE FROM rx WHERE id = 1;"+batches+dropDoseTable+";"+listSchemaConflict, "[1]")
 }

@@ -40,7 +40,7 @@ func TestMovedForeignKeyGivesNoChildToAResemblingRow(t *testing.T) {
 func TestMovedForeignKeyKeepsTheChildOfAParentThatTheCopyMissed(t *testing.T) {
 	node, peer := mergeScripts(t, visitSetup, "SELECT 1", "SELECT 1")
 	peer.root.execute("REPLACE INTO p VALUES (1, 'Di')")
-	node.root.execute("CREATE TEMPORARY TABLE staging AS SELECT * FROM p")
+	node.root.execute(setCutoff + "CREATE TEMPORARY TABLE staging AS SELECT * FROM p")
 	node.syncWith(peer)
 	node.root.execute("CREATE TABLE q (n TEXT, id INT PRIMARY KEY, k INT); INSERT INTO v VALUES (1, 1), (2, 2); INSERT INTO q SELECT name, id, 0 FROM staging" + moveOwner)
 	node.root.requireRows(listBrokenKeys, "v [1]")

@@ -77,9 +77,10 @@ var migrations = []migration{
 // migrationHistory records what the clients of three nodes were told while the first runs a migration.
 type migrationHistory struct {
 	migration
-	t      *testing.T
-	random *rand.Rand
-	nodes  []*testNode
+	t        *testing.T
+	random   *rand.Rand
+	nodes    []*testNode
+	migrator testSession
 	// notes lists the written values. No two are of one row, and none is of a row that can be deleted.
 	notes, deletedNames []string
 	writeCount          int
@@ -120,6 +121,8 @@ func (h *migrationHistory) runHistory(isBusy bool) {
 	server.root.execute("CALL mesh_resolve_all('delete', '--kind=foreign_key'); CALL mesh_resolve_all('keep')")
 	h.syncNodes()
 	h.deletedNames = nil
+	h.migrator = server.openSession("root", "main")
+	h.migrator.execute(setCutoff + "SELECT 1")
 	for _, step := range h.steps {
 		if isBusy {
 			h.runClients()
@@ -132,7 +135,7 @@ func (h *migrationHistory) runHistory(isBusy bool) {
 }
 
 func (h *migrationHistory) runStep(step string) {
-	server := h.nodes[0].root
+	server := h.migrator
 	h.t.Log("migration:", step)
 	if query, isApplication := strings.CutPrefix(step, applicationStep); isApplication {
 		step = strings.Join(server.execute(query), ";")

@@ -38,25 +38,17 @@ func TestDropListsTheWritesThatItsCopyMissed(t *testing.T) {
 		{"CREATE TABLE d (id INT PRIMARY KEY, n INT); ALTER TABLE rx ADD d INT; UPDATE rx JOIN d ON d.n = rx.dose SET rx.d = d.id", edit, dropDoseColumn, []string{"[1]"}},
 		{"CREATE TABLE n (a INT PRIMARY KEY, b TEXT, c INT); INSERT INTO n VALUES (1, 'a', 5), (2, 'b', 6), (3, 'c', 7)", edit, dropDoseTable, []string{"[1]"}},
 		{copyDoseTable, edit, "CREATE TABLE backup AS SELECT * FROM rx;" + dropDoseTable, []string{"[1]"}},
-		// No write is missed.
-		{copyDoseTable, "INSERT INTO rx VALUES (4, 'd', 1); DELETE FROM rx WHERE id = 4", dropDoseTable, nil},
-		{copyDoseTable, edit, "REPLACE INTO rx2 SELECT * FROM rx;" + dropDoseTable, nil},
-		{copyDoseTable, "DELETE FROM rx WHERE id = 2", "DELETE FROM rx2; INSERT INTO rx2 SELECT * FROM rx;" + dropDoseTable, nil},
-		{copyDoseTable, edit, "DROP TABLE rx, rx2", nil},
-		{"CREATE TABLE backup AS SELECT * FROM rx", edit, copyDoseTable + ";" + dropDoseTable, nil},
-		{copyDoseTable, edit, dropDoseColumn, nil},
-		{copyDoseColumn, edit, "UPDATE rx SET mg = dose * 10;" + dropDoseColumn, nil},
-		{copyDoseColumn, "UPDATE rx SET drug = 'e'; DELETE FROM rx WHERE id = 2", dropDoseColumn, nil},
-		{copyDoseColumn, edit, "ALTER TABLE rx DROP mg;" + dropDoseColumn, nil},
-		{"ALTER TABLE rx ADD flag INT; UPDATE rx SET flag = 1", edit, dropDoseColumn, nil},
-		{"CREATE TABLE other LIKE rx; INSERT INTO other VALUES (1, 'x', 0)", edit, dropDoseTable, nil},
-		{"CREATE TABLE fills (id INT PRIMARY KEY, rx INT); INSERT INTO fills SELECT 7, id FROM rx WHERE drug = 'a' AND dose = 5", edit, dropDoseTable, nil},
+		// The column has no later write.
+		{copyDoseColumn, "UPDATE rx SET drug = 'e'; DELETE FROM rx WHERE id = 2; INSERT INTO rx (id) VALUES (4)", dropDoseColumn, nil},
+		// A later write is listed even if the copy has it.
+		{copyDoseTable, edit, "REPLACE INTO rx2 SELECT * FROM rx;" + dropDoseTable, []string{"[1]"}},
+		{copyDoseColumn, edit, "UPDATE rx SET mg = dose * 10;" + dropDoseColumn, []string{"[1]"}},
 	} {
 		t.Run(test.copying+"; "+test.write+"; "+test.drop, func(t *testing.T) {
-			node, _ := mergeScripts(t, doseSetup, test.copying, test.write)
+			node, _ := mergeScripts(t, doseSetup, setCutoff+test.copying, test.write)
 			node.root.requireRows(test.drop+";"+listSchemaConflict, test.expected...)
 
-			node, peer := mergeScripts(t, doseSetup, test.copying, "SELECT 1")
+			node, peer := mergeScripts(t, doseSetup, test.copying, setCutoff+"SELECT 1")
 			node.root.execute(test.write)
 			node.syncWith(peer)
 			peer.root.requireRows(test.drop+";"+listSchemaConflict, test.expected...)
@@ -65,21 +57,27 @@ func TestDropListsTheWritesThatItsCopyMissed(t *testing.T) {
 	}
 }
 
-func TestDropListsNoWriteOfBothColumns(t *testing.T) {
+func TestDropCoversTheWritesOfItsConnection(t *testing.T) {
 	session := newTestNode(t).root
-	session.requireRows(doseSetup + ";" + copyDoseColumn + "; UPDATE rx SET dose = 1, mg = 10; INSERT INTO rx VALUES (4, 'd', 2, 20);" + dropDoseColumn + ";" + listConflicts)
+	session.requireRows(doseSetup + ";" + setCutoff + copyDoseColumn + "; UPDATE rx SET dose = 1, mg = 10; INSERT INTO rx VALUES (4, 'd', 2, 20);" + dropDoseColumn + ";" + listConflicts)
 }
 
 func TestDropListsTheWritesThatACopyOnABranchMissed(t *testing.T) {
-	const edit, onBranch = "USE main; UPDATE rx SET dose = 9 WHERE id = 1;", "USE `main@b`;"
+	const branch, onBranch, merge = "CALL mesh_branch('b');", "USE `main@b`;", "USE main; CALL mesh_merge('b');"
 	for _, steps := range [][2]string{{copyDoseTable, dropDoseTable}, {copyDoseColumn, dropDoseColumn}} {
 		copying, drop := steps[0]+";", steps[1]+";"
-		for _, script := range []string{
-			"CALL mesh_branch('b');" + onBranch + copying + edit + "CALL mesh_merge('b');" + drop,
-			"CALL mesh_branch('b');" + onBranch + copying + edit + "CALL mesh_branch_refresh('b');" + onBranch + drop + "USE main; CALL mesh_merge('b');",
-			copying + edit + "CALL mesh_branch('b');" + onBranch + drop + "USE main; CALL mesh_merge('b');",
+		for _, scripts := range [][2]string{
+			{branch + onBranch + copying, drop + merge},
+			{setCutoff + branch + onBranch + copying, merge + drop},
+			{setCutoff + branch + onBranch + copying, "USE main; CALL mesh_branch_refresh('b');" + onBranch + drop + merge},
+			{setCutoff + copying, branch + onBranch + drop + merge},
 		} {
-			t.Run(script, func(t *testing.T) { newTestNode(t).root.requireRows(doseSetup+";"+script+listSchemaConflict, "[1]") })
+			t.Run(scripts[0]+scripts[1], func(t *testing.T) {
+				node := newTestNode(t)
+				node.root.execute(doseSetup + ";" + scripts[0] + "SELECT 1")
+				node.openSession("root", "main").execute(editDose)
+				node.root.requireRows(scripts[1]+listSchemaConflict, "[1]")
+			})
 		}
 	}
 }
@@ -88,7 +86,7 @@ func TestDropKeepsTheEditOfARestoredRowInAConflict(t *testing.T) {
 	const restore = "CALL mesh_resolve_all('restore', '--kind=delete')"
 	for _, arrivesBeforeDrop := range []bool{false, true} {
 		node, peer := mergeScripts(t, doseSetup, "DELETE FROM rx WHERE id = 1", "UPDATE rx SET dose = 9")
-		node.root.execute(copyDoseColumn)
+		node.root.execute(setCutoff + copyDoseColumn)
 		if peer.root.execute(restore); arrivesBeforeDrop {
 			node.syncWith(peer)
 		}

@@ -223,7 +223,7 @@ func (c *procedureCall) revert() ([]sql.Row, error) {
 	if err != nil {
 		return nil, err
 	}
-	c.session.transaction.TraceRevert(c.branchName, result.Commit)
+	c.session.transaction.RecordOwnCommit(c.branchName, result.Commit)
 	dependents, err := json.Marshal(append([]history.DependentRow{}, result.DependentRows...))
 	if err != nil {
 		return nil, err

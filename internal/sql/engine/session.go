@@ -150,6 +150,7 @@ func (s *Session) resetState(client sql.Client) {
 	defer s.commandMutex.Unlock()
 	s.releaseResources()
 	s.transaction.ForgetListings()
+	s.transaction.ResetDropCutoff()
 	if s.state == nil {
 		name := getClientAccount(client)
 		s.account.Store(&sessionAccount{name, s.engine.accounts.loadedSettings.Load().getGeneration(name)})

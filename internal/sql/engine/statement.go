@@ -320,10 +320,14 @@ func (s *Session) runSet(ctx *sql.Context, statement parsedStatement, tree *sqlp
 	}
 	wasAutocommit, hasSucceeded := isAutocommit(ctx), false
 	restoreSession, restoreGlobals := s.state.saveStatementEffects(ctx), saveGlobalVariables(ctx, tree)
+	restoreCutoffs := s.transaction.SaveDropCutoffs(slices.ContainsFunc(tree.Exprs, func(assignment *sqlparser.SetVarExpr) bool {
+		return assignment.Scope == sqlparser.SetScope_Global && assignment.Name.Name.EqualString(backend.DropCutoffVariable)
+	}))
 	defer func() {
 		if !hasSucceeded {
 			restoreSession()
 			restoreGlobals()
+			restoreCutoffs()
 		}
 	}()
 	s.transaction.Statement = properties

@@ -311,7 +311,7 @@ func (s *Session) commitLocally(ctx *sql.Context) (backend.CommitResult, error) 
 	}
 	result, err := s.transaction.Commit(ctx, getAuthor(ctx), getVariable[string](ctx, messageVariable))
 	if err == nil {
-		s.transaction.TraceCommit(result)
+		s.transaction.RecordOwnCommit(result.BranchName, result.Commit)
 	}
 	return result, err
 }

@@ -63,7 +63,7 @@ func (s *Session) runUpdate(ctx *sql.Context, update *plan.Update) (_ sql.RowIte
 		return nil, err
 	}
 	backend.TraceValues(ctx, source)
-	if err := backend.TraceColumnCopies(ctx, source); err != nil {
+	if err := backend.TraceLocalColumnCopies(ctx, source); err != nil {
 		return nil, err
 	}
 	s.transaction.Statement.Write = backend.WritePlan{Plan: update}

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"context"
+
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/mysql"
@@ -38,8 +39,10 @@ func registerVariables() {
 	rowLockTimeout := define(backend.RowLockTimeoutVariable, types.NewSystemIntType(backend.RowLockTimeoutVariable, 0, maxRowLockTimeoutSeconds, false),
 		int64(defaultRowLockTimeoutSeconds))
 	rowLockTimeout.Scope = sql.GetMysqlScope(sql.SystemVariableScope_Both)
+	dropCutoff := define(backend.DropCutoffVariable, types.NewSystemStringType(backend.DropCutoffVariable), "")
+	dropCutoff.Scope = rowLockTimeout.Scope
 	hooks.InitializeVariables([]sql.SystemVariable{
-		rowLockTimeout,
+		rowLockTimeout, dropCutoff,
 		define(messageVariable, types.NewSystemStringType(messageVariable), ""),
 		define(applicationUserVariable, types.NewSystemStringType(applicationUserVariable), ""),
 		define(minReplicasVariable, types.NewSystemIntType(minReplicasVariable, 0, maxReplicaCount, false), int64(0)),
@@ -62,6 +65,10 @@ func registerVariables() {
 			return mysql.NewSQLError(mysql.ERWrongValueForVar, mysql.SSClientError, "%s: %v", applicationUserVariable, err)
 		}
 		return nil
+	})
+	hooks.SetVariableValidator(backend.DropCutoffVariable, func(ctx *sql.Context, scope sql.SystemVariableScope, setting sql.SystemVarValue) error {
+		point, _ := setting.Val.(string)
+		return getSession(ctx).transaction.SetDropCutoff(ctx, point, !scope.IsSessionOnly())
 	})
 	restrictVariables()
 }

@@ -7,6 +7,7 @@ backup for the migration's copy, so the new table lacks the allergy and shows th
 from harness import IS_CONTROL, assert_rows_or_conflict, create_cluster, sync_nodes
 
 a, b = create_cluster(2, "CREATE TABLE patients (id INT PRIMARY KEY, allergy VARCHAR(20))", "INSERT INTO patients VALUES (1, 'none'), (2, 'none'), (3, 'none')")
+a.set_drop_cutoff()
 a.commit_statements("CREATE TABLE people (id BIGINT PRIMARY KEY, allergy VARCHAR(20))", "INSERT INTO people SELECT * FROM patients")
 sync_nodes(a, b)
 b.commit_statements("UPDATE patients SET allergy = 'penicillin' WHERE id = 1", "DELETE FROM patients WHERE id = 2")

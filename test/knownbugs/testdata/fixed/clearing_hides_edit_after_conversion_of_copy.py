@@ -7,6 +7,7 @@ omitReadWrites takes the copy's last writer for a statement that read the old co
 from harness import IS_CONTROL, assert_rows_or_conflict, create_cluster, sync_nodes
 
 server, laptop = create_cluster(2, "CREATE TABLE orders (id INT PRIMARY KEY, name VARCHAR(20), dose INT)", "INSERT INTO orders VALUES (1, 'Ann', 1), (2, 'Bob', 2)")
+server.set_drop_cutoff()
 server.commit_statements("ALTER TABLE orders ADD milligrams INT", "UPDATE orders SET milligrams = dose")
 laptop.run_query("UPDATE orders SET dose = 9 WHERE id = 1")
 sync_nodes(server, laptop)

@@ -11,6 +11,7 @@ a, b = create_cluster(
     "CREATE TABLE patients (id INT PRIMARY KEY, name VARCHAR(20), phone VARCHAR(20), allergy VARCHAR(20))",
     "INSERT INTO patients VALUES (1, 'Ann', '1', 'none'), (1001, 'Bob', '2', 'none')",
 )
+a.set_drop_cutoff()
 b.run_query("UPDATE patients SET allergy = 'penicillin' WHERE id = 1")
 a.run_query("CREATE TABLE allergies (patient_id INT PRIMARY KEY, substance VARCHAR(20))")
 for condition in [""] if IS_CONTROL else ["WHERE id BETWEEN 1 AND 1000", "WHERE id BETWEEN 1001 AND 2000"]:

@@ -8,6 +8,7 @@ from harness import IS_CONTROL, SqlError, assert_rows_or_conflict, create_cluste
 from queries import try_statement
 
 server, laptop = create_cluster(2, "CREATE TABLE prescriptions (id INT PRIMARY KEY, dose INT)", "INSERT INTO prescriptions VALUES (1, 5)")
+server.set_drop_cutoff()
 laptop.run_query("UPDATE prescriptions SET dose = 10")
 server.commit_statements("ALTER TABLE prescriptions ADD dose_mg INT", "UPDATE prescriptions SET dose_mg = dose")
 if not IS_CONTROL:

@@ -7,6 +7,7 @@ isRecorded takes each later deletion of the clearing node for a step of the migr
 from harness import IS_CONTROL, assert_rows_or_conflict, create_cluster, sync_nodes
 
 server, laptop = create_cluster(2, "CREATE TABLE orders (id INT PRIMARY KEY, name VARCHAR(20), dose INT)", "INSERT INTO orders VALUES (1, 'Ann', 1), (2, 'Bob', 2)")
+server.set_drop_cutoff()
 server.commit_statements("CREATE TABLE doses (id BIGINT PRIMARY KEY, name VARCHAR(20), dose INT)", "INSERT INTO doses SELECT * FROM orders")
 sync_nodes(server, laptop)
 if not IS_CONTROL:

@@ -8,6 +8,7 @@ gone, and no conflict is open. The control syncs after the drop, which gives `sc
 from harness import IS_CONTROL, SqlError, create_cluster, report_result, sync_nodes
 
 server, laptop = create_cluster(2, "CREATE TABLE patients (id INT PRIMARY KEY, allergy VARCHAR(20))", "INSERT INTO patients VALUES (1, 'none')")
+server.set_drop_cutoff()
 laptop.commit_statements("UPDATE patients SET allergy = 'penicillin' WHERE id = 1", "INSERT INTO patients VALUES (2, 'latex')")
 server.commit_statements(
     "RENAME TABLE patients TO old_patients",

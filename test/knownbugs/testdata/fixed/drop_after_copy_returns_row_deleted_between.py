@@ -7,6 +7,7 @@ drop. The prescription is shown again on both nodes, and no conflict is open, no
 from harness import IS_CONTROL, SqlError, assert_rows_or_conflict, create_cluster, report_result, sync_nodes
 
 server, laptop = create_cluster(2, "CREATE TABLE prescriptions (id INT PRIMARY KEY, drug VARCHAR(20))", "INSERT INTO prescriptions VALUES (1, 'aspirin'), (2, 'warfarin')")
+server.set_drop_cutoff()
 laptop.run_query("DELETE FROM prescriptions WHERE drug = 'warfarin'")
 server.commit_statements(
     "RENAME TABLE prescriptions TO old_prescriptions",

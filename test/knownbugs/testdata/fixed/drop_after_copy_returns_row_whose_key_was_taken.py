@@ -8,6 +8,7 @@ from harness import IS_CONTROL, assert_rows_or_conflict, create_cluster, sync_no
 
 KEY = "9" if IS_CONTROL else "1"
 a, b = create_cluster(2, "CREATE TABLE patients (id INT PRIMARY KEY, allergy VARCHAR(20))", "INSERT INTO patients VALUES (1, 'none'), (2, 'penicillin')")
+a.set_drop_cutoff()
 a.commit_statements("CREATE TABLE people (id BIGINT PRIMARY KEY, allergy VARCHAR(20))", "INSERT INTO people SELECT * FROM patients")
 sync_nodes(a, b)
 b.commit_statements("DELETE FROM patients WHERE id = 1", f"UPDATE patients SET id = {KEY} WHERE id = 2")

@@ -8,7 +8,9 @@ from harness import IS_CONTROL, assert_rows_or_conflict, create_cluster
 
 COPY = "UPDATE patients SET allergies = allergy"
 (node,) = create_cluster(1, "CREATE TABLE patients (id INT PRIMARY KEY, allergy VARCHAR(20))", "INSERT INTO patients VALUES (1, 'none')")
-node.commit_statements("ALTER TABLE patients ADD allergies TEXT", COPY, "UPDATE patients SET allergy = 'penicillin'")
+node.set_drop_cutoff()
+node.commit_statements("ALTER TABLE patients ADD allergies TEXT", COPY)
+node.open_connection().run_query("UPDATE patients SET allergy = 'penicillin'")
 if not IS_CONTROL:
     node.run_query(f"CALL mesh_revert('{node.commit_statements(COPY)}')")
 node.run_query("ALTER TABLE patients DROP allergy")

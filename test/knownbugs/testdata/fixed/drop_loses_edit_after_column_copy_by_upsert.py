@@ -6,6 +6,7 @@ The control fills the column by UPDATE.
 from harness import IS_CONTROL, assert_rows_or_conflict, create_cluster
 
 (server,) = create_cluster(1, "CREATE TABLE doses (id INT PRIMARY KEY, grams INT)", "INSERT INTO doses VALUES (1, 5), (2, 6), (3, 7)")
+server.set_drop_cutoff()
 migration = server.open_connection()
 migration.run_query("ALTER TABLE doses ADD COLUMN milligrams INT")
 upsert = "INSERT INTO doses (id, milligrams) SELECT id, grams * 1000 FROM doses AS old ON DUPLICATE KEY UPDATE milligrams = VALUES(milligrams)"

@@ -6,6 +6,7 @@ The control converts the column directly.
 from harness import IS_CONTROL, assert_rows_or_conflict, create_cluster
 
 (server,) = create_cluster(1, "CREATE TABLE prescriptions (id INT PRIMARY KEY, grams INT)", "INSERT INTO prescriptions VALUES (1, 5), (2, 6)")
+server.set_drop_cutoff()
 server.run_query("ALTER TABLE prescriptions ADD milligrams INT")
 if IS_CONTROL:
     server.run_query("UPDATE prescriptions SET milligrams = grams * 1000")

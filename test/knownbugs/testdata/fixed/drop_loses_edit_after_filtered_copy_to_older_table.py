@@ -8,6 +8,7 @@ from harness import IS_CONTROL, assert_rows_or_conflict, create_cluster, sync_no
 server, laptop = create_cluster(
     2, "CREATE TABLE people (id INT PRIMARY KEY, allergy VARCHAR(20))", "CREATE TABLE patients (id INT PRIMARY KEY, allergy VARCHAR(20))", "INSERT INTO patients VALUES (1, 'none'), (2, 'none')"
 )
+server.set_drop_cutoff()
 laptop.run_query("UPDATE patients SET allergy = 'penicillin' WHERE id = 1")
 server.run_query("INSERT INTO people SELECT * FROM patients" + ("" if IS_CONTROL else " WHERE id < 2"))
 sync_nodes(server, laptop)

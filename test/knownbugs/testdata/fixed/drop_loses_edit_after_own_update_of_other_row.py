@@ -13,6 +13,7 @@ server, laptop = create_cluster(
     "CREATE TABLE amounts (code VARCHAR(9) PRIMARY KEY, amount INT, unit VARCHAR(9))",
     "INSERT INTO amounts VALUES ('X', 1, 'mg')",
 )
+server.set_drop_cutoff()
 laptop.run_query("UPDATE doses SET grams = 70 WHERE id = 1")
 migration = server.open_connection()
 for row_id, grams in migration.run_query("SELECT id, grams FROM doses WHERE grams > 0"):

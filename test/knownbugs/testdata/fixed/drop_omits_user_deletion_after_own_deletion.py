@@ -14,6 +14,7 @@ from queries import list_conflicts
     "CREATE TABLE amounts (code VARCHAR(9) PRIMARY KEY, amount INT, unit VARCHAR(9))",
     "INSERT INTO amounts VALUES ('X', 1, 'mg')",
 )
+server.set_drop_cutoff()
 migration = server.open_connection()
 for row_id, grams in migration.run_query("SELECT id, grams FROM doses WHERE grams > 0"):
     migration.run_query(f"INSERT INTO amounts VALUES ('D{row_id}', {grams} * 1000, 'mg')")

@@ -11,12 +11,13 @@ from harness import IS_CONTROL, create_cluster, report_result
     "CREATE TABLE amounts (code INT PRIMARY KEY, amount INT, is_checked INT)",
     "INSERT INTO amounts SELECT id + 100, grams * 1000, 0 FROM doses",
 )
+server.set_drop_cutoff()
 user, migration = server.open_connection(), server.open_connection()
 if not IS_CONTROL:
     user.run_query("UPDATE amounts SET is_checked = 1 WHERE code = 105")
 user.run_query("DELETE FROM doses WHERE id = 1")
 for upper_id in (4, 9):
     migration.run_query(f"DELETE FROM doses WHERE id < {upper_id}")
-server.run_query("DROP TABLE doses")
+migration.run_query("DROP TABLE doses")
 listed_keys = [key for (key,) in server.run_query("SELECT row_key FROM mesh_conflicts ORDER BY 1")]
 report_result(listed_keys == ["[1]"], ["[1]"], listed_keys)

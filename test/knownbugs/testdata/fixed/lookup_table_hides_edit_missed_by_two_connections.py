@@ -12,6 +12,7 @@ server, laptop = create_cluster(
     "INSERT INTO doses VALUES (1, 1), (2, 2), (3, 3), (4, 4)",
     "CREATE TABLE amounts (code VARCHAR(9) PRIMARY KEY, amount INT, unit VARCHAR(9))",
 )
+server.set_drop_cutoff()
 reader, writer = server.open_connection(), server.open_connection()
 if not IS_CONTROL:
     writer.run_query("SELECT * FROM units")

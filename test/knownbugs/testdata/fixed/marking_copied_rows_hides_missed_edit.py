@@ -11,6 +11,7 @@ server, laptop = create_cluster(
     "CREATE TABLE amounts (code VARCHAR(9) PRIMARY KEY, amount INT, unit VARCHAR(9), is_checked INT)",
     "INSERT INTO amounts VALUES ('Z', 0, 'mg', 0)",
 )
+server.set_drop_cutoff()
 for row_id, grams, _ in server.run_query("SELECT * FROM doses"):
     server.run_query(f"INSERT INTO amounts VALUES ('D{row_id}', {int(grams) * 1000}, 'mg', 0)")
 laptop.run_query("UPDATE doses SET grams = 9 WHERE id = 1")

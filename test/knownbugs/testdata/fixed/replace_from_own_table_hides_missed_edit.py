@@ -7,6 +7,7 @@ from harness import IS_CONTROL, create_cluster, report_result, sync_nodes
 from queries import list_conflicts
 
 a, b = create_cluster(2, "CREATE TABLE doses (id INT PRIMARY KEY, grams INT)", "INSERT INTO doses VALUES (1, 1), (2, 2), (3, 3)")
+a.set_drop_cutoff()
 a.commit_statements("ALTER TABLE doses ADD milligrams INT", "UPDATE doses SET milligrams = grams * 1000")
 b.run_query("UPDATE doses SET grams = 9 WHERE id = 1")
 sync_nodes(a, b)

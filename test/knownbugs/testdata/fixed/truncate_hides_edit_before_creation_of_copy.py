@@ -5,6 +5,7 @@ CASE_CONTROL=1 omits TRUNCATE, and the drop lists the edit (schema-changes.md, "
 from harness import IS_CONTROL, assert_rows_or_conflict, create_cluster
 
 (node,) = create_cluster(1, "CREATE TABLE old_doses (id INT PRIMARY KEY, dose INT)", "INSERT INTO old_doses VALUES (1, 1), (2, 2), (3, 3), (4, 4)")
+node.set_drop_cutoff()
 migration = node.open_connection()
 migration.run_query("CREATE TEMPORARY TABLE staged_doses SELECT * FROM old_doses")
 node.run_query("UPDATE old_doses SET dose = 99 WHERE id = 1")

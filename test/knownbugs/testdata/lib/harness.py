@@ -6,6 +6,7 @@ import http.client
 import json
 import os
 import random
+import re
 import shutil
 import signal
 import socket
@@ -28,6 +29,7 @@ IS_CONTROL = os.environ.get("CASE_CONTROL") == "1"
 FIRST_PORT = int(os.environ.get("CASE_FIRST_PORT", 24000))
 PORT_COUNT = int(os.environ.get("CASE_PORT_COUNT", 1000))
 NODES = []
+DROP_PATTERN = re.compile(r"DROP (TABLE|DATABASE)|ALTER TABLE .*\bDROP\b|CALL mesh_set_local", re.DOTALL)
 signal.signal(signal.SIGTERM, lambda *_: sys.exit(143))
 
 
@@ -109,7 +111,9 @@ class Connection:
         return int.from_bytes(packet[offset + 1 : offset + 1 + size], "little"), offset + 1 + size
 
     def run_query(self, statement: str) -> Any:
-        """Return the result rows as lists of strings, or the affected row count."""
+        """Return the result rows as lists of strings, or the affected row count. Unless the script has set a cutoff, a drop covers all that the node holds."""
+        if DROP_PATTERN.match(statement) and self.run_query("SHOW GLOBAL VARIABLES LIKE 'mesh_drop_cutoff'") == [["mesh_drop_cutoff", ""]]:
+            self.run_query("SET mesh_drop_cutoff = 'now'")
         self.write_packet(b"\x03" + statement.encode(), 0)
         packet = self.read_packet()
         if packet[0] == 0:
@@ -242,6 +246,10 @@ class Node:
         for statement in statements:
             self.run_query(statement)
         return self.get_value("SELECT mesh_last_commit()")
+
+    def set_drop_cutoff(self) -> None:
+        """Make each later drop list the writes from now on, apart from those of its own connection."""
+        self.run_query("SET GLOBAL mesh_drop_cutoff = 'now'")
 
     def get_value(self, query: str) -> Any:
         return self.run_query(query)[0][0]

@@ -12,6 +12,7 @@ from harness import IS_CONTROL, assert_rows_or_conflict, create_cluster
     "CREATE TABLE amounts (code VARCHAR(9) PRIMARY KEY, amount INT, unit VARCHAR(9))",
     "INSERT INTO amounts VALUES ('X', 1, 'mg')",
 )
+server.set_drop_cutoff()
 migration = server.open_connection()
 for batch, condition in enumerate(["grams < 7", "grams BETWEEN 7 AND 8"]):
     for row_id, grams in migration.run_query(f"SELECT id, grams FROM doses WHERE {condition}"):

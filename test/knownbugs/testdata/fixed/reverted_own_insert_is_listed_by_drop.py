@@ -8,6 +8,7 @@ from harness import IS_CONTROL, create_cluster, report_result
 from queries import count_conflicts
 
 (a,) = create_cluster(1, "CREATE TABLE doses (id INT PRIMARY KEY, amount INT)", "INSERT INTO doses VALUES (1, 10), (2, 20)")
+a.set_drop_cutoff()
 client = a.open_connection()
 for statement in ("CREATE TABLE copied (id INT PRIMARY KEY, amount INT)", "SELECT * FROM doses", "INSERT INTO copied VALUES (1, 10), (2, 20)"):
     client.run_query(statement)

@@ -10,6 +10,7 @@ editor = server.open_connection()
 actual = []
 for table, removal in (("doses", "DELETE FROM doses WHERE id = 1"), ("orders", "TRUNCATE TABLE orders")):
     server.commit_statements(f"CREATE TABLE {table} (id INT PRIMARY KEY, grams INT)", f"INSERT INTO {table} VALUES (1, 5), (2, 6)")
+    server.set_drop_cutoff()
     server.commit_statements(f"ALTER TABLE {table} ADD milligrams INT", f"UPDATE {table} SET milligrams = grams * 1000")
     editor.run_query(f"UPDATE {table} SET grams = 9 WHERE id = 1")
     if not IS_CONTROL:

@@ -10,6 +10,7 @@ from harness import IS_CONTROL, create_cluster, report_result
     "CREATE TABLE amounts (code INT PRIMARY KEY, amount INT, is_checked INT)",
     "INSERT INTO amounts SELECT id + 100, grams * 1000, 0 FROM doses",
 )
+server.set_drop_cutoff()
 pool = [server.open_connection() for _ in range(1 if IS_CONTROL else 2)]
 for row_id in range(1, 7):
     pool[row_id % len(pool)].run_query(f"DELETE FROM doses WHERE id = {row_id}")
