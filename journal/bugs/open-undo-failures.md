@@ -26,6 +26,9 @@ Three later changes to `max`, two of those fixes among them, passed only 2,000 f
 Of 4,000 `collisions` histories from seed 50,000,000, which were used for [four fixes](reverts-after-separations.md), 11 fail. Three are above, two are as 33002755, and three as 33000462.
 In 50002449 and 50003617 the separated row is a hidden duplicate, where the oracle does not look for it. In 50002534 the missing dose had been reverted.
 
+Seven of the `collisions` histories from seed 61,000,000 failed. 61000767 [is fixed](returned-reserve-copy-opens-no-conflict.md), and the others are pinned. None of those loses a value:
+61000052 and 61004295 are as 33002755, 61001587 as 33002237, 61004689 as 33000462, 61002936 as 50002779, and 61001821 as 50002449. They were compared by their shrunk steps, and not traced in the code.
+
 ## Scripts
 
 Each ends in a visible conflict or a refusal, and loses nothing. For each, another history gives the deciding node the same data and needs the other result.

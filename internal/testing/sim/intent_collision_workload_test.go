@@ -58,7 +58,7 @@ func TestCollisionIntentHistories(t *testing.T) {
 	t.Parallel()
 	for _, seed := range []uint64{
 		0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 33000488, 33001019, 33002016, 33002967, 33000067, 33001707, 33002130, 33002205,
-		33001783, 50001388, 50001421, 50002261, 50000461, 50000911, 50001939,
+		33001783, 50001388, 50001421, 50002261, 50000461, 50000911, 50001939, 61000767,
 	} {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) { requireNoFailure(t, surveyHistory(t, "collisions", seed, nil)) })
 	}

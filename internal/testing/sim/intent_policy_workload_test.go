@@ -107,6 +107,12 @@ func TestOpenIntentHistoriesStillFail(t *testing.T) {
 		{"collisions", 50000741, "inexact undo"},
 		{"collisions", 50002331, "error"},
 		{"collisions", 50002779, "incomplete separation"},
+		{"collisions", 61000052, "displaced edit"},
+		{"collisions", 61001587, "displaced edit"},
+		{"collisions", 61004295, "displaced edit"},
+		{"collisions", 61001821, "incomplete separation"},
+		{"collisions", 61002936, "incomplete separation"},
+		{"collisions", 61004689, "incomplete separation"},
 		{"cell", 486, "lost write"},
 	} {
 		t.Run(fmt.Sprint(history.workload, "/seed=", history.seed), func(t *testing.T) {
