@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -35,6 +36,21 @@ func TestJoinsDoNotScanForEachRow(t *testing.T) {
 	} {
 		session.requireRows(test.query, session.execute(test.equivalent)...)
 		require.Contains(t, strings.Join(session.execute("EXPLAIN PLAN "+test.query), "\n"), test.expectedPlan)
+	}
+}
+
+func TestEquijoinWithAFurtherConditionUsesAHashTable(t *testing.T) {
+	session := newJoinedNode(t).root
+	for _, query := range []string{
+		"SELECT COUNT(*), SUM(a.id * b.id) FROM t a JOIN t b ON (%s) AND a.id < b.id",
+		"SELECT COUNT(*), SUM(a.id * b.id) FROM t a LEFT JOIN t b ON (%s) AND a.price < b.price AND a.id > 20",
+		"SELECT COUNT(*), SUM(a.id * b.id) FROM t a RIGHT JOIN t b ON a.id + b.id > 90 AND (%s)",
+		"SELECT COUNT(*), SUM(id) FROM t a WHERE EXISTS (SELECT 1 FROM t b WHERE (%s) AND a.price <> b.price)",
+		"SELECT COUNT(*), SUM(id) FROM t a WHERE NOT EXISTS (SELECT 1 FROM t b WHERE (%s) AND a.price < b.price)",
+	} {
+		hashed, looped := fmt.Sprintf(query, "a.parent = b.parent"), fmt.Sprintf(query, "a.parent = b.parent OR a.id + b.id < 0")
+		session.requireRows(hashed, session.execute(looped)...)
+		require.Contains(t, strings.Join(session.execute("EXPLAIN PLAN "+hashed), "\n"), "HashLookup", hashed)
 	}
 }
 

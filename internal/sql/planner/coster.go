@@ -84,6 +84,7 @@ func (c *coster) EstimateCost(ctx *sql.Context, operator memo.RelExpr, _ sql.Sta
 	case *memo.RangeHeapJoin: // it sorts its ranges again for each left row, and never closes them
 		return prohibitiveCost, nil
 	default: // a nested loop, which runs its right side for each left row
+		addPartialHashJoin(ctx, join)
 		return left.readCost + left.rowCount*(seekCost+right.readCost+right.rowCount+base.Right.Cost), nil
 	}
 }

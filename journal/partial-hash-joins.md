@@ -1,0 +1,15 @@
+# Hash joins with further conditions
+
+**Problem.** The search for duplicate patients, `a.name = b.name AND a.birth_date = b.birth_date AND a.id < b.id` in `ON`, took 16 s for 5,000 rows, and 0.02 s with the inequality in
+`WHERE`. go-mysql-server offers a hash join only if every conjunct is an equality, and never for a semi or anti join.
+
+| Option | Verdict |
+|---|---|
+| Move the other conjuncts to a filter above the join | Wrong for outer, semi and anti joins |
+| Hash inside the nested loop after a few probes, as the band index does | The planner would still cost it as quadratic, and choose other orders or a poor index |
+| Add a hash join to the memo | Chosen. The coster links it after the nested loop that it is costing, since the memo has no other hook. |
+
+The operator needed no change: it already evaluated the whole condition on rows with equal keys. `NOT IN` keeps its plans, because it must see the rows whose key is NULL.
+An equality that the planner hides from the library, such as one with arithmetic in a semi join, is no key.
+
+RESULT
