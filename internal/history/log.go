@@ -216,7 +216,7 @@ func (s *logSearch) matchesNode(epoch causal.Epoch) bool {
 
 // searchRow takes the commits from the row's own versions and history.
 func (s *logSearch) searchRow() error {
-	err := readRowIndex(s.ctx, s.view, s.filter.Table, s.filter.RowKey, "", func(index *rowIndex) error {
+	err := readRowIndex(s.ctx, s.view, RowSelector{Table: s.filter.Table, Key: s.filter.RowKey}, func(index *rowIndex) error {
 		for position, entry := range slices.Backward(index.entries) {
 			if entry.dot == s.before {
 				index.entries = index.entries[position+1:]

@@ -94,7 +94,11 @@ func NameRow(table *schema.Table, key []byte, row *merge.Row) (RowName, error) {
 	if err != nil {
 		return RowName{}, fmt.Errorf("table %s: %w", table.Name, err)
 	}
-	return RowName{table.DatabaseName, table.Name, EncodeKeyName(table, values)}, nil
+	name := RowName{Database: table.DatabaseName, Table: table.Name, Key: EncodeKeyName(table, values)}
+	if len(row.Versions) > 0 {
+		name.ID = formatRowID(merge.RowID{Key: string(key), Generation: row.GetGeneration()})
+	}
+	return name, nil
 }
 
 // EncodeKeyName returns the RowName.Key of the row with values.

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"slices"
 
+	"meshdb/internal/model/cascade"
 	"meshdb/internal/model/commit"
 	"meshdb/internal/model/merge"
 	"meshdb/internal/model/schema"
@@ -32,6 +33,8 @@ type OpenedConflict struct {
 	ConflictName
 	// RemovedValue is what the table shows in Column, if the commit drops that column or gives it a type that the value does not fit.
 	RemovedValue json.RawMessage `json:"removed_value,omitempty"`
+	// KeyHolder is the other row that will be shown under the key of a hidden duplicate, or under the key that a foreign_key conflict refers to.
+	KeyHolder *RowName `json:"key_holder,omitempty"`
 }
 
 // RowTexts holds the start of each text of a row, by which a person recognizes it. They precede the commit, unless that restores the row.
@@ -92,6 +95,9 @@ func listOpenedConflicts(effect store.CommitEffect) (opened []OpenedConflict, er
 		if previous := effect.Before.GetCatalog().Tables[open.Table.ID]; err == nil && open.Kind == merge.ConflictSchema && previous != nil {
 			err = name.addRemovedValue(open, previous, earlierRows)
 		}
+		if err == nil {
+			name.KeyHolder, err = findKeyHolder(open, rows)
+		}
 		opened = append(opened, name)
 		return err
 	})
@@ -99,6 +105,23 @@ func listOpenedConflicts(effect store.CommitEffect) (opened []OpenedConflict, er
 		err = nil
 	}
 	return opened, err
+}
+
+// findKeyHolder returns the OpenedConflict.KeyHolder of open.
+func findKeyHolder(open store.Conflict, rows *store.RowReaders) (*RowName, error) {
+	table := open.Table
+	if index := slices.IndexFunc(table.ForeignKeys, func(key *schema.ForeignKey) bool { return uint64(key.ID) == open.Subject }); index >= 0 &&
+		open.Kind == merge.ConflictForeignKey && cascade.RefersToPrimaryKey(table.ForeignKeys[index]) {
+		table = table.ForeignKeys[index].Parent
+	} else if !open.IsHiddenDuplicate() {
+		return nil, nil
+	}
+	holders, err := rows.ListKeyHolders(table.ID, open.ConstraintValue)
+	if len(holders) == 0 {
+		return nil, err
+	}
+	name, err := readRowName(rows, table, holders[0])
+	return &name, err
 }
 
 // addRemovedValue takes a schema conflict, and its table and rows before the commit.
@@ -137,7 +160,7 @@ func subtractSchemaConflicts(catalog, excluded *schema.Catalog) (names []Conflic
 		if !slices.ContainsFunc(excluded.Conflicts, func(other schema.Conflict) bool { return other.ID == open.ID }) {
 			table := cmp.Or(catalog.Tables[open.Table], new(schema.Table))
 			names = append(names, ConflictName{
-				ID: open.ID.String(), Kind: merge.ConflictSchema.String(), RowName: RowName{table.DatabaseName, table.Name, json.RawMessage("[]")},
+				ID: open.ID.String(), Kind: merge.ConflictSchema.String(), RowName: RowName{Database: table.DatabaseName, Table: table.Name, Key: json.RawMessage("[]")},
 			})
 		}
 	}

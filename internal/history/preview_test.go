@@ -40,6 +40,7 @@ func TestPreviewTokenRefusesChangedEffect(t *testing.T) {
 	require.ErrorIs(t, revertWithToken(stale), history.ErrRefused)
 	current, _ := previewRevert(t, clinic, deletion)
 	open := ht.ListConflicts(t, clinic)[0]
+	open.RowName.ID = "27-0"
 	require.Equal(t, []history.ConflictName{{ID: open.ID, Kind: "foreign_key", RowName: open.RowName}}, current.ClosedConflicts)
 	ht.Update(clinic, "patients", 2, "phone", "unrelated")
 	require.NoError(t, revertWithToken(current))

@@ -53,11 +53,11 @@ type relatedRowSearch struct {
 
 // ListRelatedRows returns the rows related to the one that readRowIndex selects. The present ones take only index lookups.
 // includesFormer adds deleted and moved descendants, for which it scans each child table that has history.
-func ListRelatedRows(ctx context.Context, view *store.View, tableName, rowKey, conflictID string, includesFormer bool) (RelatedRows, error) {
+func ListRelatedRows(ctx context.Context, view *store.View, selector RowSelector, includesFormer bool) (RelatedRows, error) {
 	s := relatedRowSearch{RelatedRows: RelatedRows{Rows: []RelatedRow{}}, view: view, rows: view.NewRowReaders()}
 	defer s.rows.Close()
-	err := readRowIndex(ctx, view, tableName, rowKey, conflictID, func(index *rowIndex) error {
-		root := tableRowID{index.table, merge.RowID{Key: string(index.key), Generation: index.namedRow.GetGeneration()}}
+	err := readRowIndex(ctx, view, selector, func(index *rowIndex) error {
+		root := tableRowID{index.table, index.getRowID()}
 		s.relations, s.queue = map[tableRowID]string{root: relationDescendant}, []tableRowID{root}
 		return s.addParents(root)
 	})

@@ -44,8 +44,8 @@ func TestRevertMistakenPatientMerge(t *testing.T) {
 			require.Equal(t, before, clinic.GetDigest())
 			require.Equal(t, history.CommitResult{RowCount: 3, DryRun: true, Preview: preview.Preview}, preview.CommitResult)
 			require.Equal(t, []history.DependentRow{{
-				RowName:    history.RowName{Database: "main", Table: "visits", Key: []byte("[30]")},
-				Parent:     history.RowName{Database: "main", Table: "patients", Key: []byte("[1]")},
+				RowName:    history.RowName{Database: "main", Table: "visits", Key: []byte("[30]"), ID: "27-0"},
+				Parent:     history.RowName{Database: "main", Table: "patients", Key: []byte("[1]"), ID: "0a-0"},
 				ForeignKey: "visit_patient", Commit: newVisit,
 			}}, preview.DependentRows)
 

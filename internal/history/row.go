@@ -19,7 +19,9 @@ type RowHistory struct {
 	RowName
 	// Values holds what the row shows by column name, and is null if it is not shown.
 	Values map[string]json.RawMessage `json:"values"`
-	Events []RowEvent                 `json:"versions"` // newest first
+	// OtherRows names the rows that also have its key, or were inserted under it.
+	OtherRows []RowName  `json:"other_rows,omitempty"`
+	Events    []RowEvent `json:"versions"` // newest first
 }
 
 // RowEvent is one commit's change to a row.
@@ -33,6 +35,8 @@ type RowEvent struct {
 	IsIncomplete bool `json:"incomplete,omitzero"`
 	// MovedTo is the new key of the row that the commit deleted or replaced, after a primary key update.
 	MovedTo json.RawMessage `json:"moved_to,omitempty"`
+	// OtherRowID is the RowName.ID of the changed row, if that is another with the same birth key.
+	OtherRowID string `json:"other_row_id,omitempty"`
 	// VersionVector holds, by node, the latest commit to the row up to this one. Only the newest event has one of more than
 	// maxRepeatedVectorLength nodes.
 	VersionVector map[string]causal.Dot `json:"version_vector,omitempty"`
@@ -40,13 +44,16 @@ type RowEvent struct {
 
 // WriteRowHistory writes as JSON the RowHistory of a row; see readRowIndex. It holds one page of
 // events at a time. A scoped node refuses a row without a commit since the last sync, unless the row is shown and allowsNoEvents is set.
-func WriteRowHistory(ctx context.Context, output io.Writer, view *store.View, tableName, rowKey, conflictID string, allowsNoEvents bool) error {
-	return readRowIndex(ctx, view, tableName, rowKey, conflictID, func(index *rowIndex) (err error) {
+func WriteRowHistory(ctx context.Context, output io.Writer, view *store.View, selector RowSelector, allowsNoEvents bool) error {
+	return readRowIndex(ctx, view, selector, func(index *rowIndex) (err error) {
 		result := RowHistory{Events: []RowEvent{}}
 		if result.RowName, err = NameRow(index.table, index.key, index.namedRow); err != nil {
 			return err
 		}
 		if result.Values, err = getShownValues(view, index.table, index.namedRow); err != nil {
+			return err
+		}
+		if result.OtherRows, err = index.listOtherRows(); err != nil {
 			return err
 		}
 		if view.GetScope() != nil && !slices.ContainsFunc(index.entries, func(entry indexEntry) bool { return view.IsInTail(entry.dot) }) {
@@ -73,7 +80,10 @@ func WriteRowHistory(ctx context.Context, output io.Writer, view *store.View, ta
 				vector := vectors.takeVector(commits[0].Node)
 				for _, effect := range index.selectEffects(effect) {
 					change := describeEffect(index.table, effect)
-					event := RowEvent{commits[0], change.Action, change.Outcome, change.Columns, change.IsPending, change.IsIncomplete, nil, vector}
+					event := RowEvent{commits[0], change.Action, change.Outcome, change.Columns, change.IsPending, change.IsIncomplete, nil, "", vector}
+					if id := (merge.RowID{Key: string(index.key), Generation: effect.Written.GetGeneration()}); len(effect.Written.Versions) > 0 && id != index.getRowID() {
+						event.OtherRowID = formatRowID(id)
+					}
 					if event.MovedTo, err = readMovedKey(view, index.table, effect); err != nil {
 						return err
 					}

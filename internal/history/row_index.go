@@ -1,7 +1,6 @@
 package history
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"maps"
@@ -51,8 +50,8 @@ type indexEntry struct {
 }
 
 // readRowIndex is readNamedRow with a complete index.
-func readRowIndex(ctx context.Context, view *store.View, tableName, rowKey, conflictID string, read func(*rowIndex) error) error {
-	return readNamedRow(view, tableName, rowKey, conflictID, func(index *rowIndex) error {
+func readRowIndex(ctx context.Context, view *store.View, selector RowSelector, read func(*rowIndex) error) error {
+	return readNamedRow(view, selector, func(index *rowIndex) error {
 		err := index.rows.ScanHistory(index.key, index.row, func(archiveKey []byte, records []merge.Supersession) error {
 			index.addPart(archiveKey, records)
 			return ctx.Err()
@@ -63,79 +62,6 @@ func readRowIndex(ctx context.Context, view *store.View, tableName, rowKey, conf
 		index.sortEntries()
 		return read(index)
 	})
-}
-
-// readNamedRow passes read an index without parts and entries, of the row whose key is rowKey; see ParseRowKey. If conflictID
-// is that of an open conflict of the table, it selects that conflict's row, which the key need not show.
-func readNamedRow(view *store.View, tableName, rowKey, conflictID string, read func(*rowIndex) error) (err error) {
-	index := &rowIndex{view: view}
-	if index.table, err = FindTable(view.GetCatalog(), tableName); err != nil {
-		return err
-	}
-	if index.key, err = ParseRowKey(index.table, rowKey); err != nil {
-		return err
-	}
-	index.rows = view.NewRowReader(index.table.ID)
-	defer index.rows.Close()
-	id, err := index.findConflictRow(conflictID)
-	if id.Key == "" && err == nil {
-		id, err = index.findRow()
-		index.isWholeRecord = id.Key == string(index.key)
-	}
-	if err != nil {
-		return err
-	} else if id.Key == "" {
-		return cmp.Or(view.CheckFullNode("the history of a row outside the scope"),
-			NewError(ErrNotFound, "table %s has never had a row with the key %s, or that row has another key now", index.table.Name, rowKey))
-	}
-	index.key = []byte(id.Key)
-	if index.row, err = index.rows.GetRow(index.key); err != nil {
-		return err
-	}
-	index.namedRow = index.row.SelectRow(id.Generation)
-	return read(index)
-}
-
-// findConflictRow returns zero unless the conflict is open in the table.
-func (r *rowIndex) findConflictRow(conflictID string) (merge.RowID, error) {
-	if conflictID == "" {
-		return merge.RowID{}, nil
-	}
-	parsed, err := store.ParseConflictID(conflictID)
-	if err != nil {
-		return merge.RowID{}, NewError(ErrInvalidInput, "%w", err)
-	}
-	open, isOpen, err := r.view.GetConflict(parsed)
-	if !isOpen || open.Table.ID != r.table.ID {
-		return merge.RowID{}, err
-	}
-	return open.GetRowID(), err
-}
-
-// findRow returns the row that r.key shows, or else the last that was deleted or inserted under it, or else zero.
-func (r *rowIndex) findRow() (id merge.RowID, err error) {
-	record, err := r.rows.GetRow(r.key)
-	if err != nil {
-		return id, err
-	} else if holders := record.ListKeyHolders(); len(holders) > 0 {
-		return holders[0], nil
-	} else if len(record.ListGenerations()) > 0 {
-		id = record.SelectLastRow().GetID()
-	}
-	// The deletion of a row from another record leaves only an open range under its last key.
-	if len(record.Versions) == 0 || !record.Versions[0].HasFlag(merge.FlagRowless) {
-		return id, nil
-	}
-	deletion, isExact := record.Versions[0].GetOrigin(), false
-	err = r.view.ScanKeysWithRemovals(r.table.ID, func(birthKey []byte, other *merge.Record) error {
-		for row := range other.IterateRows() {
-			if !isExact && !bytes.Equal(birthKey, r.key) && bytes.Equal(row.GetKey(birthKey), r.key) {
-				id, isExact = row.GetID(), row.Versions[0].GetOrigin() == deletion
-			}
-		}
-		return nil
-	})
-	return id, err
 }
 
 // selectEffects returns the parts of effect that belong to the history, newest row first.

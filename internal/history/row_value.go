@@ -11,17 +11,17 @@ import (
 
 // LoadRowValue returns the content of the lazy value whose SHA-256 is hashText, and fetches it if necessary. The value must be a shown,
 // competing or superseded version of the row; see readNamedRow. With isCheckOnly, it only checks that, and returns no content.
-func LoadRowValue(ctx context.Context, view *store.View, tableName, rowKey, conflictID, hashText string, isCheckOnly bool) (content []byte, err error) {
+func LoadRowValue(ctx context.Context, view *store.View, selector RowSelector, hashText string, isCheckOnly bool) (content []byte, err error) {
 	hash, err := hex.DecodeString(hashText)
 	if err != nil || len(hash) != sha256.Size {
 		return nil, NewError(ErrInvalidInput, "the SHA-256 %.70q is not %d hexadecimal digits", hashText, 2*sha256.Size)
 	}
-	err = readNamedRow(view, tableName, rowKey, conflictID, func(index *rowIndex) error {
+	err = readNamedRow(view, selector, func(index *rowIndex) error {
 		version, err := index.findReference(ctx, [sha256.Size]byte(hash))
 		if err != nil {
 			return err
 		} else if version == nil {
-			return NewError(ErrNotFound, "row %s of table %s has no retained lazy value with the SHA-256 %s", rowKey, index.table.Name, hashText)
+			return NewError(ErrNotFound, "row %s of table %s has no retained lazy value with the SHA-256 %s", selector.Key, index.table.Name, hashText)
 		} else if isCheckOnly {
 			return nil
 		}

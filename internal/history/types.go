@@ -54,6 +54,8 @@ type RowName struct {
 	Table    string `json:"table_name"`
 	// Key is a JSON array of the primary key's values.
 	Key json.RawMessage `json:"row_key"`
+	// ID tells the row from the others that have or had its key; see RowSelector. It is empty in a listed conflict, whose own ID does that.
+	ID string `json:"row_id,omitempty"`
 }
 
 // String returns a form such as `patients [7]`, for error messages.

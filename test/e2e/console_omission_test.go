@@ -21,7 +21,9 @@ func TestConsoleShowsEachPastRowOnceOrNamesItsTable(t *testing.T) {
 			FOREIGN KEY (person) REFERENCES people (id) ON UPDATE CASCADE, FOREIGN KEY (visit) REFERENCES visits (id));
 		CREATE TABLE bills (id INT PRIMARY KEY, person INT, CONSTRAINT payer FOREIGN KEY (person) REFERENCES people (id));
 		CREATE TABLE scans (id INT PRIMARY KEY, person INT, FOREIGN KEY (person) REFERENCES people (id));
-		INSERT INTO visits VALUES (1, 1); INSERT INTO labs VALUES (70, 'glucose'), (70, 'glucose'); INSERT INTO orders VALUES (1, 1, 1, 'aspirin')`)
+		INSERT INTO visits VALUES (1, 1); INSERT INTO labs VALUES (70, 'glucose'), (70, 'glucose'); INSERT INTO orders VALUES (1, 1, 1, 'aspirin');
+		CREATE TABLE cards (id INT PRIMARY KEY, person INT, CONSTRAINT holder FOREIGN KEY (person) REFERENCES people (id));
+		ALTER TABLE cards DROP FOREIGN KEY holder; INSERT INTO bills VALUES (31, 1); INSERT INTO scans VALUES (32, 1)`)
 	b := clinic.openConsoleAsRoot()
 	pastTime := time.Now()
 	b.openTable("people")
@@ -31,8 +33,8 @@ func TestConsoleShowsEachPastRowOnceOrNamesItsTable(t *testing.T) {
 	b.clickElement("td a", "Timeline")
 	b.requireText(".related-rows", "visits #1")
 	b.showRecordAsOf(pastTime)
-	b.requireText(".past-record", "its earlier key #1", "1 70 Ann", "70 glucose", "aspirin", "This omits rows of", "bills", "scans")
-	b.requireCount(".past-record tbody tr", 5)
+	b.requireText(".past-record", "its earlier key #1", "1 70 Ann", "70 glucose", "aspirin", "31 1", "32 1", "This omits rows of cards")
+	b.requireCount(".past-record tbody tr", 7)
 }
 
 func TestConsoleNamesTheTablesThatAScopedNodeLacks(t *testing.T) {

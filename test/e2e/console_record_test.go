@@ -144,7 +144,7 @@ func TestConsoleShowsAPastRecord(t *testing.T) {
 	b.requireText("h1", "Cleo")
 	b.requireText(".related-rows", "(fever) Deleted")
 	b.showRecordAsOf(pastTime)
-	b.requireText(".past-record", "420 Ann", "2 420 fever", "3 420 rash", "aspirin", "Not loaded here: photo", "No table was named labs then")
+	b.requireText(".past-record", "420 Ann", "2 420 fever", "3 420 rash", "aspirin", "Not loaded here: photo")
 	b.requireCount(".past-record tbody tr", 7)
 	b.saveScreenshot("past")
 	b.showRecordAsOf(pastTime.Add(48 * time.Hour))
@@ -169,7 +169,7 @@ func TestConsoleShowsPastDescendantsInTheSameTable(t *testing.T) {
 	b.requireCount(".past-record tbody tr", 3)
 }
 
-func TestConsoleReportsARenamedKeyInAPastRecord(t *testing.T) {
+func TestConsoleFollowsARenamedKeyInAPastRecord(t *testing.T) {
 	clinic := newCluster(t).initNode("clinic").start()
 	clinic.runSQL(recordSchema)
 	b := clinic.openConsoleAsRoot()
@@ -179,7 +179,7 @@ func TestConsoleReportsARenamedKeyInAPastRecord(t *testing.T) {
 	b.clickElement("td a", "Timeline")
 	b.requireText(".related-rows", "(cough) Current")
 	b.showRecordAsOf(pastTime)
-	b.requireText(".past-record", "1 420 cough", "No key column was named number then")
+	b.requireText(".past-record", "1 420 cough", "1 1 codeine")
 }
 
 func TestConsoleShowsWhenACommitArrived(t *testing.T) {

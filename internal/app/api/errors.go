@@ -14,6 +14,7 @@ import (
 	"meshdb/internal/history/feed"
 	"meshdb/internal/model/scope"
 	"meshdb/internal/sql/engine"
+	"meshdb/internal/storage/arrivallog"
 	"meshdb/internal/storage/commitlog"
 	"meshdb/internal/storage/damage"
 	"meshdb/internal/storage/disk"
@@ -84,6 +85,7 @@ var sentinelClasses = []struct {
 	{classForbidden, []error{membership.ErrNotAdministrator, history.ErrForbidden}},
 	{classNotFound, []error{history.ErrNotFound, scope.ErrUnknownScope, membership.ErrUnknownMember}},
 	{classRefused, []error{history.ErrRefused, store.ErrNeedsFullNode, store.ErrNeedsFinalization, store.ErrCommitsRefused, peer.ErrOutdatedServers, commitlog.ErrHistoryPending, bundle.ErrOutOfOrder, store.ErrSerialization}},
+	{classRefused, []error{arrivallog.ErrNotRetained, arrivallog.ErrUnknownTime}},
 	{classUnavailable, []error{readiness.ErrNotReady, store.ErrClosed, peer.ErrClosed, engine.ErrClosed, context.Canceled}},
 }
 

@@ -119,13 +119,17 @@ func (w deadlineWriter) Write(data []byte) (int, error) {
 	return w.call.Write(data)
 }
 
+func (p *parameters) getRowSelector() history.RowSelector {
+	return history.RowSelector{Table: p.getText("table"), Key: p.getText("row_key"), ConflictID: p.getText("conflict"), RowID: p.getText("row_id")}
+}
+
 func (s *Server) writeRowHistory(c *call) error {
 	query := c.readParameters()
 	allowsNoEvents := query.getBoolean("partial")
 	_, err := readView(s, query, func(view *store.View) (struct{}, error) {
 		c.Header().Set("Content-Type", "application/json")
 		return struct{}{}, history.WriteRowHistory(c.getContext(), deadlineWriter{c}, view,
-			query.getText("table"), query.getText("row_key"), query.getText("conflict"), allowsNoEvents)
+			query.getRowSelector(), allowsNoEvents)
 	})
 	return err
 }
@@ -139,7 +143,7 @@ func (s *Server) listRelatedRows(c *call) (history.RelatedRows, error) {
 	query := c.readParameters()
 	includesFormer := query.getBoolean("former")
 	return readView(s, query, func(view *store.View) (history.RelatedRows, error) {
-		return history.ListRelatedRows(c.getContext(), view, query.getText("table"), query.getText("row_key"), query.getText("conflict"), includesFormer)
+		return history.ListRelatedRows(c.getContext(), view, query.getRowSelector(), includesFormer)
 	})
 }
 

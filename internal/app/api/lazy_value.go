@@ -13,7 +13,7 @@ import (
 func (s *Server) writeLazyValue(c *call) error {
 	query, isCheckOnly := c.readParameters(), c.request.Method == http.MethodHead
 	content, err := readView(s, query, func(view *store.View) ([]byte, error) {
-		return history.LoadRowValue(c.getContext(), view, query.getText("table"), query.getText("row_key"), query.getText("conflict"), c.request.PathValue("sha256"), isCheckOnly)
+		return history.LoadRowValue(c.getContext(), view, query.getRowSelector(), c.request.PathValue("sha256"), isCheckOnly)
 	})
 	if err != nil || isCheckOnly {
 		return err

@@ -87,6 +87,7 @@ func (s *Server) addRoutes() {
 		{"GET", "/commits/{id}/review", s.allowReader, s.requireReady(respond(s.getReview))},
 		{"GET", "/diff", s.allowReader, s.requireReady(respond(s.diffCommits))},
 		{"GET", "/related-rows", s.allowReader, s.requireReady(respond(s.listRelatedRows))},
+		{"GET", "/past-row", s.allowReader, s.requireReady(respond(s.findPastRow))},
 		{"GET", "/history", s.allowReader, s.requireReady(s.writeRowHistory)},
 		{"GET", "/values/{sha256}", s.allowReader, s.requireReady(s.writeLazyValue)},
 		{"GET", "/conflicts", s.allowReader, s.requireReady(respondWithListings(s, s.listConflicts))},

@@ -98,7 +98,14 @@ interface Commit {
 }
 
 interface CommitResult { commit: string | null; conflict_count: number; preview?: Preview }
-interface ResolutionResult extends CommitResult { skipped_count?: number; skipped_rows?: RowName[]; key?: Scalar[]; shared_edits?: SharedEdit[] }
+interface ResolutionResult extends CommitResult {
+  skipped_count?: number;
+  skipped_rows?: RowName[];
+  joined_count?: number;
+  joined_rows?: RowName[];
+  key?: Scalar[];
+  shared_edits?: SharedEdit[];
+}
 interface SharedEdit extends RowName { column_name: string; value: Scalar }
 interface ReviewList { dependent_rows: DependentRow[] | null; dependent_row_count: number }
 interface DependentRow extends RowName { parent: RowName; foreign_key: string; commit: string; written_by?: Commit }
@@ -108,7 +115,7 @@ interface Preview {
   tables: TablePreview[];
   schema_changes: string[];
   updated_rows?: (RowName & RowEffect)[];
-  opened_conflicts?: (Preview['closed_conflicts'][number] & { removed_value?: Scalar })[];
+  opened_conflicts?: (Preview['closed_conflicts'][number] & { removed_value?: Scalar; key_holder?: RowName })[];
   row_texts?: (RowName & { effect: string; texts: Record<string, string> })[];
   unapplied_value_count?: number;
   unapplied_values?: (RowName & { column_name: string; policy: string; value: Scalar; shown_value: Scalar })[];
@@ -120,8 +127,8 @@ interface Preview {
 interface TablePreview extends OperationCounts { restored_count: number; deleted_rows: Scalar[][]; restored_rows: Scalar[][] }
 
 interface TableName { database: string; table_name: string }
-/** `conflict` is the ID of a conflict of the row, which tells it from other rows with its key. */
-interface RowName extends TableName { row_key: Scalar[]; conflict?: string }
+/** `row_id`, or the ID of a conflict of the row as `conflict`, tells it from other rows with its key. */
+interface RowName extends TableName { row_key: Scalar[]; row_id?: string; conflict?: string }
 interface OperationCounts extends TableName { inserted_count: number; updated_count: number; deleted_count: number }
 interface ColumnChange { column: string; before?: Scalar; after?: Scalar; discarded?: Scalar[]; pending?: boolean; policy?: string; name_reused?: boolean }
 interface RowEffect {
@@ -137,8 +144,11 @@ interface CommitDetail extends Changes { commit: Commit; reverted_by?: string }
 
 interface RowHistory extends RowName {
   values: Record<string, Scalar> | null;
-  versions: (RowEffect & { commit: Commit })[];
+  other_rows?: RowName[];
+  versions: (RowEffect & { commit: Commit; other_row_id?: string })[];
 }
+
+interface PastRow { row: RowName | null; key_holder?: RowName; tables: Table[] }
 
 type ResolutionAction = 'keep' | 'choose' | 'restore' | 'delete' | 'separate' | 'combine';
 interface Origin { commit: string; node: string; pending?: boolean; moved_to?: Scalar[]; previous_row?: boolean; rewritten_by?: string }

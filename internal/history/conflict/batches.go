@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -27,7 +28,7 @@ const (
 	batchBytesPerConflict = 64 << 10
 	// selectedConflictBytes is the memory that a conflict takes until the commit, beside its key and its operation.
 	selectedConflictBytes = 512
-	maxSkippedRowCount    = 100
+	maxListedRowCount     = 100
 	fewerConflictsAdvice  = "resolve fewer conflicts at once, by table, kind, commit or a list of IDs"
 )
 
@@ -79,10 +80,11 @@ func splitBatches(selected []selectedConflict, batchSize int) (batches [][]int) 
 // batchPlan is what the attempts at a resolution have learned. It only grows, so the attempts end.
 type batchPlan struct {
 	// jointBatches holds the indexes of the batches that are drafted together.
-	jointBatches map[int]bool
-	skippedIDs   map[string]bool
-	skippedRows  []history.RowName
-	hasChanged   bool
+	jointBatches  map[int]bool
+	skippedIDs    map[string]bool
+	skippedRows   []history.RowName
+	rowsWithSkips map[tableRowID]bool
+	hasChanged    bool
 }
 
 // jointBatchIndex stands for all of batchPlan.jointBatches.
@@ -105,7 +107,7 @@ func resolveSelected(
 		}
 	}()
 	request.excludeViewGrants(target)
-	plan := batchPlan{jointBatches: map[int]bool{}, skippedIDs: map[string]bool{}, hasChanged: true}
+	plan := batchPlan{jointBatches: map[int]bool{}, skippedIDs: map[string]bool{}, rowsWithSkips: map[tableRowID]bool{}, hasChanged: true}
 	for plan.hasChanged && err == nil {
 		err = changeset.RetryCommit(ctx, target, func(transaction *store.Transaction) error {
 			plan.hasChanged = false
@@ -155,7 +157,7 @@ func (a *batchAttempt) resolveBatches(selected []selectedConflict) error {
 	} else if err := a.current.checkAttributedCount(len(selected)); err != nil {
 		return err
 	}
-	a.current.hasSkipped = len(a.skippedIDs) > 0
+	a.current.rowsWithSkips = maps.Clone(a.rowsWithSkips)
 	var joint []int
 	for batchIndex, batch := range splitBatches(selected, a.chooseBatchSize(selected)) {
 		if a.jointBatches[batchIndex] {
@@ -220,10 +222,12 @@ func (a *batchAttempt) recordRowUse(rowHash uint64, use rowUse) {
 
 func (p *batchPlan) skipConflicts(changed []*openConflict) {
 	for _, open := range changed {
-		if !p.skippedIDs[open.getID()] && len(p.skippedRows) < maxSkippedRowCount {
+		if !p.skippedIDs[open.getID()] && len(p.skippedRows) < maxListedRowCount {
 			p.skippedRows = append(p.skippedRows, open.name)
 		}
-		p.skippedIDs[open.getID()], p.hasChanged = true, true
+		if p.skippedIDs[open.getID()], p.hasChanged = true, true; open.change == nil {
+			p.rowsWithSkips[tableRowID{open.Table.ID, open.GetRowID()}] = true
+		}
 	}
 }
 
@@ -242,5 +246,8 @@ func (a *batchAttempt) commitOperations() (Result, error) {
 		return Result{}, describeViolation(r.view.Store, &r.request, &broken.Conflict)
 	}
 	committed.RowCount -= r.affirmedRowCount
-	return Result{CommitResult: committed, ResolvedCount: a.resolvedCount, SkippedCount: len(a.skippedIDs), SkippedRows: a.skippedRows}, err
+	return Result{
+		CommitResult: committed, ResolvedCount: a.resolvedCount, SkippedCount: len(a.skippedIDs), SkippedRows: a.skippedRows,
+		JoinedCount: r.joinedCount, JoinedRows: r.joinedRows,
+	}, err
 }

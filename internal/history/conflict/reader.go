@@ -238,6 +238,7 @@ func (r *reader) loadDetail(open *openConflict) error {
 	if open.name, err = history.NameRow(open.Table, open.RowKey, row); err != nil {
 		return err
 	}
+	open.name.ID = "" // every release lists a conflict alike
 	open.detail, err = r.buildDetail(open, row, false)
 	return err
 }

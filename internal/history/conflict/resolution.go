@@ -77,6 +77,8 @@ type draftRow struct {
 	stored *merge.Row
 	// cause is the conflict whose resolution first read the row.
 	cause *openConflict
+	// isJoined is set by addJoinedRow.
+	isJoined bool
 }
 
 // selectDraft returns the draft of the row's record, whose steps apply to the row until another is selected.
@@ -136,7 +138,7 @@ func (r *resolution) loadRow(table *schema.Table, id merge.RowID) (*draftRow, er
 	} else if index := slices.IndexFunc(loaded.rows, func(row *draftRow) bool { return row.id == id }); index >= 0 {
 		return loaded.rows[index], nil
 	}
-	row := &draftRow{loaded, id, loaded.record.SelectRow(id.Generation), r.current}
+	row := &draftRow{loaded, id, loaded.record.SelectRow(id.Generation), r.current, false}
 	loaded.rows, r.loadedRows = append(loaded.rows, row), append(r.loadedRows, row)
 	return row, nil
 }

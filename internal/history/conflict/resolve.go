@@ -84,6 +84,10 @@ type Result struct {
 	// SkippedCount counts the conflicts that Request.SkipsChanged left open, and SkippedRows names the rows of the first.
 	SkippedCount int               `json:"skipped_count,omitempty"`
 	SkippedRows  []history.RowName `json:"skipped_rows,omitempty"`
+	// JoinedCount counts the rows whose concurrent inserts the resolution declares one entity, and JoinedRows names the first.
+	// Both need IncludesDetails.
+	JoinedCount int               `json:"joined_count,omitempty"`
+	JoinedRows  []history.RowName `json:"joined_rows,omitempty"`
 }
 
 // Resolve resolves the conflict with the given ID.
@@ -149,7 +153,7 @@ func (r *resolution) resolveConflicts(selected []*openConflict) error {
 		if err := cmp.Or(r.ctx.Err(), r.checkRevision(r.current), r.checkAction(r.current)); err != nil {
 			return err
 		}
-		if err := r.resolveConflict(r.current); err != nil {
+		if err := cmp.Or(r.skipUnshownIdentity(r.current), r.resolveConflict(r.current)); err != nil {
 			return err
 		}
 	}

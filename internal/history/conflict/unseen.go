@@ -26,8 +26,11 @@ type unseenCheck struct {
 	inferred map[string]causal.Coverer
 	// changed lists the conflicts that Request.SkipsChanged leaves open.
 	changed []*openConflict
-	// hasSkipped is true if an earlier attempt at the resolution has left a conflict open.
-	hasSkipped bool
+	// rowsWithSkips holds the rows of which an earlier attempt at the resolution has left a conflict open.
+	rowsWithSkips map[tableRowID]bool
+	// joinedCount and joinedRows are those of Result.
+	joinedCount int
+	joinedRows  []history.RowName
 	// unshownChildren lists the conflicts of collisions' children that a bulk resolution accepts although they were not shown, and
 	// decidedChildren holds the children of the collisions that it decides.
 	unshownChildren []*openConflict

@@ -12,7 +12,7 @@ import (
 // GetRowHistory decodes what history.WriteRowHistory writes.
 func GetRowHistory(view *store.View, tableName, rowKey string) (result history.RowHistory, err error) {
 	var encoded bytes.Buffer
-	if err = history.WriteRowHistory(context.Background(), &encoded, view, tableName, rowKey, "", false); err == nil {
+	if err = history.WriteRowHistory(context.Background(), &encoded, view, history.RowSelector{Table: tableName, Key: rowKey}, false); err == nil {
 		err = json.Unmarshal(encoded.Bytes(), &result)
 	}
 	return result, err

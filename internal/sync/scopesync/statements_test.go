@@ -42,7 +42,7 @@ func TestRefusalsNameFullNode(t *testing.T) {
 	view := laptop.AcquireView()
 	defer view.Release()
 	for _, key := range []string{"1", "2"} {
-		assert.ErrorIs(t, history.WriteRowHistory(t.Context(), io.Discard, view, "patients", key, "", false), store.ErrNeedsFullNode)
+		assert.ErrorIs(t, history.WriteRowHistory(t.Context(), io.Discard, view, history.RowSelector{Table: "patients", Key: key}, false), store.ErrNeedsFullNode)
 	}
 }
 

@@ -31,11 +31,17 @@ export function renderEffectList(variant, heading, items, totalCount, renderItem
  */
 function renderConflictSubject(conflict, loadRow) {
   if (conflict.row_key.length === 0) return conflict.table_name || 'Database';
-  return conflict.kind === 'schema' ? formatRowName(conflict) : renderLabelledRowLink({ ...conflict, conflict: conflict.id }, loadRow);
+  return conflict.kind === 'schema' ? formatRowName(conflict) : renderLabelledRowLink(conflict, loadRow);
 }
 
-/** @param {Preview['closed_conflicts'][number]} conflict @param {RowLoader} loadRow */
+/** @param {NonNullable<Preview['opened_conflicts']>[number]} conflict @param {RowLoader} loadRow */
 function renderConflictName(conflict, loadRow) {
+  if (conflict.key_holder) {
+    const holder = renderLabelledRowLink(conflict.key_holder, loadRow);
+    return [renderConflictSubject(conflict, loadRow), conflict.kind === 'unique'
+      ? [': it will be hidden, because ', holder, ' has its key']
+      : [': it will show under ', holder, ', but may belong to another row with that key']];
+  }
   return [renderConflictSubject(conflict, loadRow), `: ${conflictKindLabels[conflict.kind].toLowerCase()}`, conflict.column_name && ` of ${conflict.column_name}`];
 }
 
@@ -49,10 +55,11 @@ function renderPreview(preview, definitions, loadRow) {
   const isIn = (table) => (row) => row.database === table.database && row.table_name === table.table_name;
   /** A key can lead to another row than the affected one, so the label is the preview's. @param {RowName} row @param {string} effect @param {number} index */
   function renderRow(row, effect, index) {
-    const { texts = {} } = rowTexts.filter(isIn(row)).filter((listed) => listed.effect === effect)[index] ?? {};
+    const { texts = {}, row_id: rowID } = rowTexts.filter(isIn(row)).filter((listed) => listed.effect === effect)[index] ?? {};
+    const identified = { ...row, row_id: rowID };
     const { title, label } = describeRow({ ...row, values: texts, versions: [] }, definitions);
     const container = createElement('span', '', createElement('bdi', '', title));
-    loadRow(row).then((loaded) => loaded.label === label && setContent(container, renderRowLink({ ...row, title })));
+    loadRow(identified).then((loaded) => loaded.label === label && setContent(container, renderRowLink({ ...identified, title })));
     const isHidden = effect === 'deleted' && openedConflicts.some((opened) => formatRowName(opened) === formatRowName(row));
     return [container, isHidden && ': it becomes hidden, and this key gets a conflict'];
   }

@@ -57,7 +57,7 @@ export function renderValues(entries) {
 
 /** @param {RowName} row */
 export function getRowParameters(row) {
-  return { table: formatTableName(row.database, row.table_name), row_key: JSON.stringify(row.row_key), conflict: row.conflict };
+  return { table: formatTableName(row.database, row.table_name), row_key: JSON.stringify(row.row_key), row_id: row.row_id, conflict: row.conflict };
 }
 
 /** @param {RowName & {title?: string}} row @param {string} [branch] */
@@ -130,6 +130,8 @@ export function renderVersion(row, version, branch, namesRow) {
     createElement('header', '', renderActionBadge(version), ' ',
       createElement('strong', '', namesRow && [renderRowLink(row, branch), ' · '], renderCommitLink(version.commit, branch))),
     renderAttribution(version.commit),
+    version.other_row_id && createElement('p', 'other-row', renderBadge('Another row', 'warning'), ' This changed ',
+      renderRowLink({ ...row, row_id: version.other_row_id, title: 'another row that was added with the same key' }, branch), '.'),
     version.moved_to && createElement('p', '', 'New key: ', renderRowLink({ database: row.database, table_name: row.table_name, row_key: version.moved_to }, branch)),
     renderColumnChanges(version));
 }

@@ -31,7 +31,7 @@ export function listReferences(child, parent) {
  * @param {RowHistory} row
  */
 function collectLastValues({ versions }) {
-  const deletion = versions.find(({ action, outcome, pending }) => action === 'delete' && !outcome && !pending);
+  const deletion = versions.find(({ action, outcome, pending, other_row_id: otherRowID }) => action === 'delete' && !outcome && !pending && !otherRowID);
   return new Map(deletion?.columns.filter((cell) => !cell.name_reused).map(({ column, before }) => [column, before ?? null]));
 }
 
@@ -55,7 +55,7 @@ export function describeRow(row, tables) {
     .map(({ name }) => cells.get(name)).filter(Boolean).slice(0, maxLabelColumnCount).join(' ');
   const label = text.length > maxLabelLength ? `${text.slice(0, maxLabelLength)}…` : text;
   return {
-    database: row.database, table_name: row.table_name, row_key: row.row_key, label,
+    database: row.database, table_name: row.table_name, row_key: row.row_key, row_id: row.row_id, label,
     title: label ? `${formatRowName(row)} (${label})` : formatRowName(row),
     values: columns.map(({ name }) => [name, cells.get(name) ?? null]),
   };

@@ -85,8 +85,8 @@ async function loadRelatedRows(conflict, table, loadRow, signal) {
   const { parent_table: parentTable } = conflict.detail;
   /** @type {ConflictListing} */
   const noDuplicates = { conflicts: [], conflict_count: 0 };
-  // Another row can have the key of a deleted one.
-  const listedRow = conflict.kind === 'delete' ? { ...conflict, conflict: conflict.id } : conflict;
+  // Another row can have the key. The card of a hidden duplicate describes that one.
+  const listedRow = isHiddenDuplicate(conflict) ? conflict : { ...conflict, conflict: conflict.id };
   const [row, parent, others] = await Promise.all([
     conflict.row_key.length > 0 && !isInDroppedTable(conflict) ? loadRow(listedRow) : describeKey(conflict),
     parentTable ? loadMissingParent(conflict, parentTable, table, loadRow) : undefined,

@@ -3,6 +3,7 @@
 import { confirmCommit, renderEffectList } from '../commit-dialog.js';
 import { createElement } from '../dom.js';
 import { formatCount, formatRowName } from '../format.js';
+import { renderLabelledRowLink } from '../records.js';
 import { loadDiscardedValues } from './discarded-values.js';
 
 /** @typedef {{action: ResolutionAction, version?: string, label: string, effect: Content}} Resolution */
@@ -37,7 +38,11 @@ export function openDialog(resolution, defaultMessage, target, shownConflicts = 
     body: { ...target, action, version },
     introduction: createElement('div', 'stack compact', effect),
     conflictNote: 'Each is listed under Conflicts. An edit that it holds stays hidden until somebody chooses it.',
-    renderWarning: (/** @type {ResolutionResult} */ { skipped_count: skippedCount = 0, skipped_rows: rows = [], shared_edits: edits = [] }) => [
+    renderWarning: (/** @type {ResolutionResult} */ {
+      skipped_count: skippedCount = 0, skipped_rows: rows = [], joined_count: joinedCount = 0, joined_rows: joinedRows = [], shared_edits: edits = [],
+    }, loadRow) => [
+      renderEffectList('danger', 'Declares that rows which were added separately under these keys are the same. They can no longer be separated',
+        joinedRows, joinedCount, (row) => renderLabelledRowLink(row, loadRow)),
       renderEffectList('warning', 'These edits were made after the rows met, and stay under the old key', edits, edits.length,
         (edit) => `${formatRowName(edit)}: ${edit.column_name} ${edit.value}`),
       renderEffectList('warning', `Leaves ${formatCount(skippedCount, 'conflict')} open, with values that you have not been shown`,

@@ -23,7 +23,7 @@ export function renderMarkButton(revertID, row, loadRow) {
       row.parent.row_key ? renderLabelledRowLink(row.parent, loadRow) : 'its missing parent', ', and leaves this list on every node.'),
     fields: renderMessageField(`Mark ${formatRowName(row)} as reviewed`),
     async runAction({ message }) {
-      const body = { ...getRowParameters(row), commit: row.commit, foreign_key: row.foreign_key, message };
+      const body = { ...getRowParameters(row), row_id: undefined, commit: row.commit, foreign_key: row.foreign_key, message };
       await callAPI('POST', `/commits/${revertID}/review`, { body }).catch((error) => {
         throw error instanceof APIError && error.status === 404 ? new Error('Nothing was saved: somebody has reviewed or changed this row since it was listed.') : error;
       });
@@ -44,7 +44,7 @@ export function renderMoveButton(row, tables, loadRow) {
   const columns = references[0].columns.flatMap((columnName) => table.columns.filter(({ name }) => name === columnName));
   return renderButton('Move…', () => {
     const target = createElement('p');
-    const showTarget = () => setContent(target, 'To ', renderLabelledRowLink({ ...row.parent, row_key: inputs.map(({ value }) => value) }, loadRow));
+    const showTarget = () => setContent(target, 'To ', renderLabelledRowLink({ ...row.parent, row_id: undefined, row_key: inputs.map(({ value }) => value) }, loadRow));
     /** @type {HTMLInputElement[]} */
     const inputs = columns.map((_, index) => createElement('input', { name: `value${index}`, required: true, oninput: showTarget }));
     confirmAction({
