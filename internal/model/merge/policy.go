@@ -82,7 +82,7 @@ func (v *Version) mayHaveLoweredSince(other *Version) bool {
 }
 
 func isPolicyMark(mark commit.Mark) bool {
-	return mark.Subject == rankSubject || mark.Subject == replacedSubject || mark.Subject == undoneSubject || mark.Subject == mergedSubject
+	return mark.Subject == rankSubject || mark.Subject == rankingTimeSubject || mark.Subject == replacedSubject || mark.Subject == undoneSubject || mark.Subject == mergedSubject
 }
 
 // withLatestMarks returns m with added, which have subject, before its other marks of that subject.

@@ -79,7 +79,7 @@ const rankSubject = legacymove.ContentSubject
 
 // getRankClock returns the clock by which v, a column's version, ranks. A conversion is no later than the value that it converts.
 func (v *Version) getRankClock() causal.Clock {
-	if v.Kind == commit.KindSchema {
+	if v.Kind == commit.KindSchema || v.ranksByWriteTime() {
 		return v.getWriteClock()
 	}
 	return v.Clock
@@ -161,7 +161,7 @@ func (b *writeBuilder) markReplacedConversions(column *schema.Column, write *com
 
 // isConversionOfShown reports whether ConvertShownValue wrote v for the highest version of register, or for the Fill if that is empty.
 func (v *Version) isConversionOfShown(register []Version) bool {
-	if !isColumn(v.Column) || v.getRankClock() == v.Clock {
+	if v.Kind != commit.KindSchema || !isColumn(v.Column) || v.getRankClock() == v.Clock {
 		return false
 	} else if len(register) == 0 {
 		return v.Origin.IsZero()

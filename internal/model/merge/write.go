@@ -32,6 +32,7 @@ type Intent struct {
 	IsScoped bool
 	// HasGeneratedKey is true if the transaction generated the AUTO_INCREMENT column of the primary key.
 	HasGeneratedKey bool
+	Time            WriteTime
 }
 
 // minUniqueGeneratedKey is the lowest generated key that no other node generates too.

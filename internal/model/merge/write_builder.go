@@ -77,6 +77,7 @@ func (b *writeBuilder) addInsertedValues(values []value.Value) {
 			write := b.addWrite(column.ID, values[position])
 			write.IsComputed = b.isComputed(position)
 			b.row.markBase(column, write)
+			b.markWriteTime(column, write)
 		}
 	}
 	slices.SortStableFunc(b.operation.Writes, func(left, right commit.Write) int { return cmp.Compare(left.Column, right.Column) })
@@ -118,6 +119,7 @@ func (b *writeBuilder) addUpdate(before, after []value.Value) {
 			}
 			b.markReplacedValues(column, write)
 			b.markReplacedConversions(column, write)
+			b.markWriteTime(column, write)
 			if hasChangeAt(column.KeyPositions, before, after) || b.keepsKeyGroupWrite(column) {
 				write.Marks = commit.NewMarks(ReferenceMarks(write.Marks.GetList()).ReplaceSubject(keyGroupSubject, markKeyGroup(b.table, after)))
 			}

@@ -21,8 +21,9 @@ type operationBuilder struct {
 	maySpillBody bool
 	// isInsertOnly makes addRow fail with errRowIsShown for a row that the snapshot shows.
 	isInsertOnly bool
-	// mayCollide caches Store.mayCollide.
+	// mayCollide caches Store.mayCollide, and writeTime is read with it.
 	mayCollide *bool
+	writeTime  merge.WriteTime
 
 	table             *schema.Table
 	rows              *RowReader
@@ -170,12 +171,12 @@ func (b *operationBuilder) projectRow(row *merge.Row) ([]value.Value, error) {
 // getIntent describes the write that the transaction has left at key.
 func (b *operationBuilder) getIntent(key []byte) merge.Intent {
 	if b.mayCollide == nil {
-		b.mayCollide = new(b.transaction.store.mayCollide())
+		b.mayCollide, b.writeTime = new(b.transaction.store.mayCollide()), b.transaction.readWriteTime(b.local.commit.Kind)
 	}
 	b.local.terms.view = b.local.base
 	b.computedPositions = b.transaction.appendPositions(b.computedPositions[:0], getComputedSpace(b.table.ID), key)
 	return merge.Intent{
-		ComputedPositions: b.computedPositions, Writer: &b.local.terms, Epoch: b.transaction.predictEpoch(), MayCollide: *b.mayCollide,
+		ComputedPositions: b.computedPositions, Writer: &b.local.terms, Epoch: b.transaction.predictEpoch(), MayCollide: *b.mayCollide, Time: b.writeTime,
 		IsScoped: b.transaction.store.options.IsScoped, BackfilledPositions: b.transaction.appendPositions(nil, getBackfilledSpace(b.table.ID), key),
 	}
 }

@@ -59,7 +59,11 @@ func (h *intentHistory) addUsers(workload intentWorkload) {
 		h.oracle.Policies = generator.listPolicies()
 	}
 	first := h.addNode("n0", vfs.NewCrashableMem())
+	if _, isAhead := workload.(futureClockWorkload); isAhead {
+		first.clockOffset = 365 * 24 * time.Hour
+	}
 	first.ChangeSchema(workload.getSchema())
+	first.clockOffset = 0
 	author := h.addUser(first)
 	for index := 0; ; index++ {
 		row := workload.generateInitialRow(index)

@@ -66,6 +66,26 @@ func (g *cellGenerator) generateWrite() (script, computedColumn string) {
 	return fmt.Sprintf("UPDATE patients SET note = %d WHERE id = 1", 1000000*g.random.IntN(4)+g.drawValue()), ""
 }
 
+// futureClockWorkload has the policy latest, and its first commit is from a clock that is a year ahead.
+type futureClockWorkload struct {
+	intentWorkload
+	policyWorkload
+}
+
+func newFutureClockWorkload(random *rand.Rand) futureClockWorkload {
+	generator := &cellGenerator{*newPolicyGenerator(random)}
+	generator.policy = intent.PolicyLatest
+	return futureClockWorkload{chooseItem[intentWorkload](random, generator, &generator.policyGenerator), generator}
+}
+
+// TestFutureClockIntentHistories requires that one commit from the future does not decide between later writes.
+func TestFutureClockIntentHistories(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(16) {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) { requireNoFailure(t, surveyHistory(t, "clocks", seed, nil)) })
+	}
+}
+
 // TestPolicyIntentHistories requires that a policy hides a write only behind a concurrent SQL write that it prefers.
 func TestPolicyIntentHistories(t *testing.T) {
 	t.Parallel()

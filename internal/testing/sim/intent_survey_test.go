@@ -23,7 +23,7 @@ import (
 )
 
 var (
-	surveyedWorkload = flag.String("survey", "", "the `workload` of TestIntentSurvey: narrow, wide, links, keys, policies, cell, collisions, or mixed for wide and links")
+	surveyedWorkload = flag.String("survey", "", "the `workload` of TestIntentSurvey: narrow, wide, links, keys, policies, cell, clocks, collisions, or mixed for wide and links")
 	isSurveyWorker   = flag.Bool("survey-worker", false, "print the result of each history as JSON; TestIntentSurvey sets it for its child processes")
 )
 
@@ -65,12 +65,14 @@ func drawWorkload(t testing.TB, name string, random *rand.Rand) intentWorkload {
 		return newPolicyGenerator(random)
 	case "cell":
 		return &cellGenerator{*newPolicyGenerator(random)}
+	case "clocks":
+		return newFutureClockWorkload(random)
 	case "collisions":
 		return newCollisionGenerator(random)
 	case "mixed":
 		return drawWorkload(t, chooseItem(random, "wide", "links"), random)
 	}
-	t.Fatalf("unknown workload %q; expected narrow, wide, links, keys, policies, cell, collisions or mixed", name)
+	t.Fatalf("unknown workload %q; expected narrow, wide, links, keys, policies, cell, clocks, collisions or mixed", name)
 	return nil
 }
 

@@ -14,7 +14,12 @@ import (
 
 const cascadeSubject, undoneSubject, replacedSubject = 1<<32 - 32, 1<<32 - 31, 1<<32 - 30
 
-const mergedSubject = 1<<32 - 24
+const mergedSubject, rankingTimeSubject = 1<<32 - 24, 1<<32 - 18
+
+// ranksByWriteTime reports whether v is a SQL write that ranks by the wall time in its marks.
+func (v Version) ranksByWriteTime() bool {
+	return v.Writer.Kind == commit.KindWrite && v.Origin.IsZero() && len(listIdentities(v, rankingTimeSubject)) > 0
+}
 
 func (v Version) getOrigin() causal.Dot { return cmp.Or(v.Origin, v.ID.Dot) }
 

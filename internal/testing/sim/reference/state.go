@@ -160,7 +160,7 @@ func compareRanks(left, right Version) int {
 func (v Version) getClock() causal.Clock {
 	if v.Column == commit.PresenceColumn {
 		return 0
-	} else if halves := listIdentities(v, contentSubject); v.Writer.Kind == commit.KindSchema && len(halves) == 2 {
+	} else if halves := listIdentities(v, contentSubject); (v.Writer.Kind == commit.KindSchema || v.ranksByWriteTime()) && len(halves) == 2 {
 		return causal.Clock(halves[0])<<32 | causal.Clock(halves[1]) // a retype's conversion has the clock of the converted value
 	}
 	return v.Writer.Clock
