@@ -12,4 +12,4 @@
 The operator needed no change: it already evaluated the whole condition on rows with equal keys. `NOT IN` keeps its plans, because it must see the rows whose key is NULL.
 An equality that the planner hides from the library, such as one with arithmetic in a semi join, is no key.
 
-RESULT
+The search now takes 0.023 s for 5,000 rows with the inequality in either clause (one run each, through the MySQL protocol, on a busy machine). Ten scripts of `large_tables.sql` compare such joins with MariaDB.
