@@ -31,6 +31,7 @@ func newFleetRunCommand(global *globalOptions) *cobra.Command {
 		fleet.PhaseMixed:  flags.Duration("mixed", time.Minute, "length of the phase with faults, reverts, merges, resolutions, gc and migrations"),
 	}
 	flags.StringSliceVar(&options.Faults, "faults", fleet.AllFaults, "faults to inject in the mixed phase")
+	flags.StringVar(&options.PreviousBinary, "previous-binary", "", "start with this release; the mixed phase upgrades the nodes in random order, and finalizes")
 	flags.DurationVar(&options.Link.RoundTrip, "round-trip", 0, "round-trip time between nodes")
 	linkMegabits := flags.Float64("link-mbit", 0, "Mbit/s that the connections to one server share, each way; 0 for no limit")
 	flags.DurationVar(&options.ConvergenceTimeout, "convergence-timeout", 2*time.Minute, "longest wait for equal commit sets")

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"net/http"
@@ -69,10 +68,9 @@ func detachNode(i *invocation, name string) (report detachReport, err error) {
 	return report, detached.Close()
 }
 
-// writeBackupOfFullNode reads a stopped node through a copy beside destination, so that its directory can be read-only.
 func writeBackupOfFullNode(i *invocation, options node.Options, destination string) (_ node.BackupValues, err error) {
 	source, err := server.ConnectWith(i.ctx, options, func(options node.Options) (*node.Node, error) {
-		return node.OpenCopy(options, destination+".source-"+rand.Text())
+		return node.OpenDetachSource(options, destination)
 	})
 	if err != nil {
 		return node.BackupValues{}, err

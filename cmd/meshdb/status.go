@@ -78,7 +78,7 @@ func printStatus(i *invocation, report statusReport) {
 	if report.Scope != nil {
 		addScopeRows(table, report.Scope)
 	}
-	if report.ClusterVersion < commit.LatestClusterVersion && report.CommitCount > 0 {
+	if report.ClusterVersion == commit.OldestClusterVersion && report.CommitCount > 0 {
 		table.AddRow("Upgrade", fmt.Sprintf("not finalized: the cluster is at version %d; see `meshdb upgrade status`", report.ClusterVersion))
 	}
 	table.AddRow("Rows", report.RowCount)

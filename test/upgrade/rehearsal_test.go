@@ -83,15 +83,17 @@ func createRehearsedCluster(f *fleet, binary string) (founder, server member, ph
 
 func TestDetachedCopyIsAnotherClusterWithTheSameData(t *testing.T) {
 	t.Parallel()
-	for name, expectedVersion := range map[string]uint64{"old backup": commit.OldestClusterVersion, "running node": commit.LatestClusterVersion} {
+	for name, expectedVersion := range map[string]uint64{"old backup": commit.OldestClusterVersion, "old node": commit.OldestClusterVersion, "new node": commit.LatestClusterVersion} {
 		t.Run(name, func(t *testing.T) {
 			f := newFleet(t)
-			founder, server, photo := createRehearsedCluster(f, map[string]string{"old backup": f.oldBinary, "running node": newBinary}[name])
+			founder, server, photo := createRehearsedCluster(f, map[uint64]string{commit.OldestClusterVersion: f.oldBinary, commit.LatestClusterVersion: newBinary}[expectedVersion])
 			source := server
 			if name == "old backup" {
 				source = server.addCopy("backup", "backup")
-				source.Binary = newBinary
 			}
+			source.Binary = newBinary // for commands; a running process stays
+			source.requireFailure("reserved", "detach", "--name", "drill", filepath.Join(source.Directory, "store", "drill"))
+			source.requireFailure("already holds", "detach", "--name", "drill", founder.Directory)
 			drill := source.addCopy("drill", "detach", "--name", founder.Name).startServer()
 
 			status := drill.getStatus()
@@ -125,7 +127,10 @@ func TestDetachedCopyIsAnotherClusterWithTheSameData(t *testing.T) {
 				joined.requireDigestOf(drill)
 				if joined.getStatus().Scope != nil {
 					require.NoError(t, joined.openSQL("nurse", "second-password").Ping())
-					joined.requireFailure("holds only one scope", "detach", "--name", "partial", filepath.Join(t.TempDir(), "partial"))
+					output := filepath.Join(t.TempDir(), "partial")
+					joined.stopProcess()
+					joined.requireFailure("holds only one scope", "detach", "--name", "partial", output)
+					require.NoDirExists(t, output)
 				}
 			}
 			require.NotContains(t, drill.readLog(), "level=ERROR")
@@ -154,6 +159,9 @@ func TestServedBackupTakesNoWritesBesideItsOriginal(t *testing.T) {
 			}
 			const write = "UPDATE patients SET note = 'restored' WHERE id = 1"
 			commitSet, drill := founder.getStatus().CommitSet, original.addCopy("drill", "backup")
+			if kind == "second server" {
+				drill.runCommand("accept-loss")
+			}
 			require.NoError(t, drill.Start(f.ctx, cluster.ServeOptions{}))
 			require.Equal(t, peer.ProblemOriginalRunning, drill.getStatus().Sync.Problem.Code)
 			require.Equal(t, "aspirin", drill.runSQL("SELECT name FROM drugs"))

@@ -22,8 +22,8 @@ func (n *Node) Backup(ctx context.Context, destination string) error {
 	if err := n.checkIdentity(); err != nil {
 		return err
 	}
-	if IsReservedPath(destination) {
-		return history.NewError(history.ErrInvalidInput, "%s is reserved for the files of a node; name another directory", destination)
+	if err := checkDestination(destination); err != nil {
+		return err
 	}
 	removeIfEmpty, err := createEmptyDirectory(destination)
 	if errors.Is(err, syscall.EROFS) {
@@ -44,6 +44,13 @@ func (n *Node) Backup(ctx context.Context, destination string) error {
 		err = errors.Join(err, removeIncompleteBackup(destination))
 	}
 	return errors.Join(err, lock.Unlock())
+}
+
+func checkDestination(destination string) error {
+	if IsReservedPath(destination) {
+		return history.NewError(history.ErrInvalidInput, "%s is reserved for the files of a node; name another directory", destination)
+	}
+	return nil
 }
 
 // removeIncompleteBackup removes what copyTo has written, so that the same destination can be named again.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -15,6 +16,27 @@ import (
 	"meshdb/internal/sync/membership"
 	"meshdb/internal/sync/peer"
 )
+
+// sourceDirectoryName is the entry of Detach's directory that holds the copy of a stopped source, until its backup is written.
+const sourceDirectoryName = "source.tmp"
+
+// OpenDetachSource is OpenCopy with the copy in the new or empty directory destination, so that options.Directory can be read-only.
+func OpenDetachSource(options Options, destination string) (*Node, error) {
+	if err := checkDestination(destination); err != nil {
+		return nil, err
+	}
+	removeIfEmpty, err := createEmptyDirectory(destination)
+	if err != nil {
+		return nil, err
+	}
+	opened, err := OpenCopy(options, filepath.Join(destination, sourceDirectoryName))
+	if err != nil {
+		removeIfEmpty()
+		return nil, err
+	}
+	opened.closers = slices.Insert(opened.closers, 0, func() error { removeIfEmpty(); return nil })
+	return opened, nil
+}
 
 // Detach turns the backup of a full node, which has just been written to options.Directory, into the founder of a new cluster, and returns
 // the open node. After a failure it removes the backup's files.
@@ -41,7 +63,7 @@ func Detach(ctx context.Context, options Options, name string) (_ *Node, err err
 		if err := refoundStore(ctx, getStoreOptions(options, fileSystem, founder), previous, founder); err != nil {
 			return fmt.Errorf("founding the new cluster: %w", err)
 		}
-		if err := errors.Join(fileSystem.Remove(filepath.Join(options.Directory, backupFileName)), writeToken(options.Directory, rand.Text())); err != nil {
+		if err := errors.Join(fileSystem.RemoveAll(filepath.Join(options.Directory, backupFileName)), writeToken(options.Directory, rand.Text())); err != nil {
 			return err
 		}
 		return founder.Save(fileSystem, options.Directory)

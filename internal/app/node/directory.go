@@ -136,7 +136,7 @@ func checkEmpty(directory string) error {
 		return fmt.Errorf("%s already holds a meshdb node; name another directory", directory)
 	}
 	for _, entry := range entries {
-		if !slices.Contains(append(keyring.ListFileNames(), lockFileName, membership.JoinSeedFileName, "lost+found"), entry.Name()) && !isTemporaryFile(entry) {
+		if !slices.Contains(append(keyring.ListFileNames(), lockFileName, membership.JoinSeedFileName, sourceDirectoryName, "lost+found"), entry.Name()) && !isTemporaryFile(entry) {
 			return fmt.Errorf("%s is not empty (it holds %s); name a new or empty directory", directory, entry.Name())
 		}
 	}

@@ -65,7 +65,7 @@ func OpenCopy(options Options, copyDirectory string) (*Node, error) {
 
 // copyEntries copies the entries of a locked data directory that its node reads.
 func copyEntries(source, destination string) error {
-	if err := os.MkdirAll(destination, 0o700); err != nil {
+	if err := os.Mkdir(destination, 0o700); err != nil {
 		return err
 	}
 	for _, root := range slices.Concat(getKeyringDirectory(source).Entries, keyring.ListFileNames(), []string{tokenFileName}) {

@@ -45,6 +45,9 @@ func (n *Node) checkRestore() error {
 	}
 	// Any start can be the first after the restore, even if commands have read the backup before.
 	n.recordRestore("")
+	if err := peer.RecordBackup(n.Store); err != nil && n.options.SyncListener != nil { // a command reads a backup on a full disk too
+		return err
+	}
 	n.isUnusedBackup = len(encoded) == 0
 	if n.options.SyncListener == nil {
 		lines := strings.Split(string(encoded), "\n")
@@ -59,7 +62,7 @@ func (n *Node) checkRestore() error {
 	if err == nil && (hasOtherMembers || len(n.options.Peers) > 0) {
 		err = readiness.RecordRestore(n.Store, backupReason)
 	}
-	if err := errors.Join(err, peer.RecordServedBackup(n.Store)); err != nil {
+	if err != nil {
 		return err
 	}
 	return n.removeBackupMark()

@@ -88,6 +88,8 @@ func (n *Network) runProcedure(c *connection, call *replication.Call) ([]byte, e
 	var epochs []causal.Epoch
 	switch {
 	case n.identity.IsScoped():
+	case call.Procedure == procedureFetchRow && c.obsolescence != nil:
+		return nil, c.obsolescence
 	case call.Procedure == procedureFindHeld && json.Unmarshal(call.Argument, &epochs) == nil:
 		held, err := n.scopeReplica.FindHeldCommits(epochs)
 		encoded, _ := json.Marshal(held) // cannot fail

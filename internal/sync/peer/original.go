@@ -27,8 +27,8 @@ type restoreRecord struct {
 	Evidence string `json:"evidence,omitempty"`
 }
 
-// RecordServedBackup precedes the first Start with a listener on a backup.
-func RecordServedBackup(target *store.Store) error {
+// RecordBackup makes the next Start with a listener look for the original of target.
+func RecordBackup(target *store.Store) error {
 	return localstate.Save(target, restoreKey, restoreRecord{IsPending: true})
 }
 

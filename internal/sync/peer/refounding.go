@@ -19,6 +19,9 @@ var memberStatePrefixes = []string{"peer/", "scope/", valueManifestKeyPrefix}
 func Refound(ctx context.Context, target *store.Store, previous, founder *membership.Identity) error {
 	oldMembers := membership.NewRegistry(target, previous)
 	oldAccounts := accounts.NewRegistry(target, oldMembers)
+	if err := oldAccounts.InheritAccountsOnce(); err != nil {
+		return err
+	}
 	accountSettings, err := oldAccounts.ListAccountSettings()
 	if err != nil {
 		return err

@@ -175,7 +175,9 @@ func (n *Network) WaitForDelivery(ctx context.Context, coverage *causal.CommitSe
 	defer cancel()
 	var pending []*replication.Link
 	n.step(func(time.Duration) {
-		pending = slices.DeleteFunc(slices.Collect(maps.Keys(n.connections)), func(link *replication.Link) bool { return n.connections[link].isPeerScoped() })
+		pending = slices.DeleteFunc(slices.Collect(maps.Keys(n.connections)), func(link *replication.Link) bool {
+			return n.connections[link].isPeerScoped() || n.connections[link].obsolescence != nil
+		})
 	})
 	_ = n.waitUntil(ctx, func() bool {
 		pending = slices.DeleteFunc(pending, func(link *replication.Link) bool { return !link.IsResponsive() || link.HoldsAll(coverage) })

@@ -125,6 +125,7 @@ func (i *injector) recordFault(node, description string) func() {
 }
 
 func (i *injector) injectFault(ctx context.Context, node *cluster.Node, fault Fault) error {
+	defer i.lockNode(node)()
 	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
 	defer cancel()
 	if node.GetProcessID() == 0 {

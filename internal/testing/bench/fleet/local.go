@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -18,8 +19,11 @@ import (
 // LocalOptions configures a run on this machine.
 type LocalOptions struct {
 	Cluster cluster.Options
-	Layout  Layout
-	Load    LoadOptions
+	// PreviousBinary, unless empty, creates the cluster, and runs each node until its upgrade to Cluster.Binary during PhaseMixed.
+	// The first server is upgraded at once, because only this release can make the workload's tables shared_writable.
+	PreviousBinary string
+	Layout         Layout
+	Load           LoadOptions
 	// Durations holds the length of each phase. A phase without one is skipped.
 	Durations map[Phase]time.Duration
 	// Faults lists the faults to inject during PhaseMixed.
@@ -38,6 +42,9 @@ type localFleet struct {
 	nodes []*cluster.Node
 	links []*link.Link
 
+	// nodeMutexes orders the faults and the upgrade of each node.
+	nodeMutexes []sync.Mutex
+
 	partitionMutex sync.Mutex
 	// partitions holds the nodes that each injector has separated from the rest.
 	partitions map[*injector][]*cluster.Node
@@ -49,7 +56,7 @@ func RunLocal(ctx context.Context, recorder *record.Recorder, options LocalOptio
 	if err := errors.Join(options.Load.validate(), validateFaults(options.Faults)); err != nil {
 		return err
 	}
-	nodes, err := cluster.New(options.Cluster)
+	nodes, err := cluster.New(cluster.Options{Binary: cmp.Or(options.PreviousBinary, options.Cluster.Binary), Directory: options.Cluster.Directory})
 	if err != nil {
 		return err
 	}
@@ -77,7 +84,7 @@ func RunLocal(ctx context.Context, recorder *record.Recorder, options LocalOptio
 }
 
 func (f *localFleet) startNodes(ctx context.Context, nodes *cluster.Cluster) error {
-	first, err := createFirstServer(ctx, nodes, f.Layout)
+	first, err := createFirstServer(ctx, nodes, f.Layout, f.Cluster.Binary)
 	if err != nil {
 		return err
 	}
@@ -87,6 +94,7 @@ func (f *localFleet) startNodes(ctx context.Context, nodes *cluster.Cluster) err
 		}
 	}
 	f.nodes = nodes.ListNodes()
+	f.nodeMutexes = make([]sync.Mutex, len(f.nodes))
 	if err := chooseEncryptedNodes(f.nodes[1:], f.Load.Seed); err != nil {
 		return err
 	}
@@ -104,6 +112,12 @@ func (f *localFleet) startNodes(ctx context.Context, nodes *cluster.Cluster) err
 		return err
 	}
 	return cluster.ForEach(ctx, f.nodes, func(ctx context.Context, node *cluster.Node) error { return f.startNode(ctx, node) })
+}
+
+func (f *localFleet) lockNode(node *cluster.Node) (unlock func()) {
+	mutex := &f.nodeMutexes[slices.Index(f.nodes, node)]
+	mutex.Lock()
+	return mutex.Unlock
 }
 
 func (f *localFleet) startNode(ctx context.Context, node *cluster.Node, flags ...string) error {
@@ -142,6 +156,9 @@ func (f *localFleet) runPhase(ctx context.Context, endpoints []Endpoint, phase P
 	group, ctx := errgroup.WithContext(ctx)
 	if phase == PhaseMixed {
 		f.startFaults(ctx, group, f.Durations[phase])
+	}
+	if phase == PhaseMixed && f.PreviousBinary != "" {
+		group.Go(func() error { return f.upgradeNodes(ctx, f.Durations[phase]) })
 	}
 	group.Go(func() error { return Load(ctx, endpoints, f.recorder, phase, f.Durations[phase], f.Load) })
 	return group.Wait()

@@ -34,8 +34,8 @@ func (l Layout) listNames() (names []string) {
 	return names
 }
 
-// createFirstServer returns the fleet's administrator, running and with its data.
-func createFirstServer(ctx context.Context, nodes *cluster.Cluster, layout Layout) (*cluster.Node, error) {
+// createFirstServer returns the fleet's administrator, running binary and with its data. The binary of nodes creates the cluster.
+func createFirstServer(ctx context.Context, nodes *cluster.Cluster, layout Layout, binary string) (*cluster.Node, error) {
 	if layout.ServerCount < 1 || min(layout.LaptopCount, layout.ScopedLaptopCount) < 0 {
 		return nil, fmt.Errorf("expected at least 1 server, 0 laptops and 0 scoped laptops, got %d, %d and %d",
 			layout.ServerCount, layout.LaptopCount, layout.ScopedLaptopCount)
@@ -44,6 +44,7 @@ func createFirstServer(ctx context.Context, nodes *cluster.Cluster, layout Layou
 	if err != nil {
 		return nil, err
 	}
+	server.Binary = binary
 	if err := server.StartOnFreePorts(ctx, cluster.ServeOptions{}); err != nil {
 		return nil, err
 	}
@@ -77,7 +78,7 @@ func Prepare(ctx context.Context, options cluster.Options, layout Layout) error 
 		return err
 	}
 	defer nodes.Close()
-	server, err := createFirstServer(ctx, nodes, layout)
+	server, err := createFirstServer(ctx, nodes, layout, options.Binary)
 	if err != nil {
 		return err
 	}
