@@ -124,7 +124,7 @@ func TestOldLaptopUploadsContinuouslyAfterFinalization(t *testing.T) {
 		current.waitForRows("1", "SELECT COUNT(*) FROM visits WHERE id = 200")
 		current.requirePhoto(200, laptopPhoto)
 		if laptop.getStatus().Scope != nil {
-			laptop.requireFailure("upgrade meshdb on laptop", "sql", "CALL mesh_fetch_row('patients', '[4]')")
+			laptop.requireFailure("upgrade meshdb on laptop", "sql", "CALL mesh_fetch_row('patients', 'id', 4)")
 		}
 		server.waitForSyncStatus(isComplete)
 		require.NotEqual(t, peer.StateComplete, laptop.getStatus().Sync.State)
