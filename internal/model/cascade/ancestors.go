@@ -240,7 +240,7 @@ func (r *Restoration) indexParents(key *schema.ForeignKey) (*parentIndex, error)
 		}
 		return err
 	}
-	err := r.scanDeletedRows(key.Parent, func(last *merge.Row, tombstone *merge.Tombstone) error {
+	err := r.scanDeletedRows(key.Parent, r.selectKeysWithRemovals(key.Parent), func(last *merge.Row, tombstone *merge.Tombstone) error {
 		found.byIdentity[last.GetIdentity(last.BirthKey)] = last.GetID()
 		return addHidden(last, tombstone.Deletions[0].Clock)
 	}, nil)
@@ -256,9 +256,15 @@ func (r *Restoration) indexParents(key *schema.ForeignKey) (*parentIndex, error)
 	}))
 }
 
-// scanDeletedRows calls visit with the merge.Tombstone.GetLastRow of each deleted row of table, and visitRecord, unless it is nil, for their records.
-func (r *Restoration) scanDeletedRows(table *schema.Table, visit func(*merge.Row, *merge.Tombstone) error, visitRecord func(*merge.Timeline) error) error {
-	return r.source.ScanKeysWithRemovals(table.ID, func(birthKey []byte, record *merge.Record) error {
+func (r *Restoration) selectKeysWithRemovals(table *schema.Table) RecordScan {
+	return func(visit func([]byte, *merge.Record) error) error {
+		return r.source.ScanKeysWithRemovals(table.ID, visit)
+	}
+}
+
+// scanDeletedRows calls visit with the merge.Tombstone.GetLastRow of each deleted row in scan, and visitRecord, unless it is nil, for their records.
+func (r *Restoration) scanDeletedRows(table *schema.Table, scan RecordScan, visit func(*merge.Row, *merge.Tombstone) error, visitRecord func(*merge.Timeline) error) error {
+	return scan(func(birthKey []byte, record *merge.Record) error {
 		if record.GetGeneration() == 0 && !record.HasDeletion() {
 			return nil
 		}

@@ -33,7 +33,7 @@ type removedChild struct {
 	origins []causal.Dot
 }
 
-// childIndex is the result of a scan of a foreign key's child table.
+// childIndex is the result of a scan of a foreign key's child table, or of the records there that one commit wrote.
 type childIndex struct {
 	byRemoval map[removal][]removedChild
 	// birthKeys holds, by cause, the records whose history the scan has used.
@@ -49,6 +49,8 @@ type childIndex struct {
 	// parentsByDigest is nil unless the foreign key closes a cycle. It holds the identity of the parent of the retained children, or zero if
 	// several parents have that digest.
 	parentsByDigest map[collectedRemoval]uint32
+	// hasLegacyMove is true if a key update of format 2 or 3 has copied one of the rows to another record.
+	hasLegacyMove bool
 }
 
 func (c *childIndex) addChild(key *schema.ForeignKey, cause causal.Dot, reference string, marks merge.ReferenceMarks, child removedChild) {
@@ -119,15 +121,55 @@ func (c *childIndex) addCollectedChild(key *schema.ForeignKey, cause causal.Dot,
 	}
 }
 
-func (r *Restoration) indexChildren(key *schema.ForeignKey) (*childIndex, error) {
-	if found := r.children[key]; found != nil {
+// maxLoggedCauseCount is the number of deletions after which one scan of a table replaces the reads of the log.
+const maxLoggedCauseCount = 32
+
+// indexChildrenOf returns an index that has all that cause removed from key.Child with the row of tombstone.
+func (r *Restoration) indexChildrenOf(key *schema.ForeignKey, tombstone *merge.Tombstone, cause causal.Dot) (*childIndex, error) {
+	// Another deletion of the row can repeat cause in other records, and without the row's record, so can any reuse of a key.
+	isOnlyDeletion := tombstone.HasRetainedChildren && len(tombstone.Causes) == 1 && len(tombstone.Deletions) == 1 &&
+		tombstone.Causes[0] == cause && tombstone.Deletions[0].Dot == cause
+	if isOnlyDeletion && !r.ReturnsAllChildren && r.children[key] == nil {
+		if found, err := r.indexLoggedChildren(key, cause); found != nil && !found.hasLegacyMove || err != nil {
+			return found, err
+		}
+	}
+	return r.indexChildren(key)
+}
+
+// indexLoggedChildren returns the index of the records that cause wrote, or nil if a scan of the table is needed or cheaper.
+func (r *Restoration) indexLoggedChildren(key *schema.ForeignKey, cause causal.Dot) (found *childIndex, err error) {
+	if found = r.childrenByCause[key][cause]; found != nil || len(r.childrenByCause[key]) == maxLoggedCauseCount {
 		return found, nil
 	}
-	found := &childIndex{map[removal][]removedChild{}, map[causal.Dot][]string{}, map[causal.Dot]bool{}, map[collectedRemoval]bool{}, map[string]map[causal.Epoch]merge.Stamp{}, nil}
-	if r.children[key] = found; r.source.GetCatalog().ClosesCycle(key, r.listReferences) {
+	scan := r.source.SelectWrittenRecords(cause, key.Child.ID)
+	if scan == nil {
+		return nil, nil
+	} else if r.childrenByCause[key] == nil {
+		r.childrenByCause[key] = map[causal.Dot]*childIndex{}
+	}
+	r.childrenByCause[key][cause], err = r.buildChildIndex(key, scan, scan)
+	return r.childrenByCause[key][cause], err
+}
+
+func (r *Restoration) indexChildren(key *schema.ForeignKey) (_ *childIndex, err error) {
+	if r.children[key] == nil {
+		scanRows := func(visit func([]byte, *merge.Record) error) error { return r.source.ScanRows(key.Child.ID, visit) }
+		r.children[key], err = r.buildChildIndex(key, r.selectKeysWithRemovals(key.Child), scanRows)
+	}
+	return r.children[key], err
+}
+
+// buildChildIndex finds the deleted children in scanDeleted, and the detached ones in scanAll.
+func (r *Restoration) buildChildIndex(key *schema.ForeignKey, scanDeleted, scanAll RecordScan) (*childIndex, error) {
+	found := &childIndex{
+		byRemoval: map[removal][]removedChild{}, birthKeys: map[causal.Dot][]string{}, unknownCauses: map[causal.Dot]bool{},
+		collectedRemovals: map[collectedRemoval]bool{}, keyReuses: map[string]map[causal.Epoch]merge.Stamp{},
+	}
+	if r.source.GetCatalog().ClosesCycle(key, r.listReferences) {
 		found.parentsByDigest = map[collectedRemoval]uint32{}
 	}
-	err := r.scanDeletedRows(key.Child,
+	err := r.scanDeletedRows(key.Child, scanDeleted,
 		func(last *merge.Row, tombstone *merge.Tombstone) (err error) {
 			for _, row := range listLastRows(last) {
 				err = cmp.Or(err, found.addDeletedChild(key, row, tombstone))
@@ -138,7 +180,7 @@ func (r *Restoration) indexChildren(key *schema.ForeignKey) (*childIndex, error)
 	if err != nil || !slices.ContainsFunc(key.ChildIndex.Positions[:key.ColumnCount], func(position int) bool { return !key.Child.Columns[position].NotNull }) {
 		return found, err
 	}
-	return found, r.source.ScanRows(key.Child.ID, func(birthKey []byte, record *merge.Record) (err error) {
+	return found, scanAll(func(birthKey []byte, record *merge.Record) (err error) {
 		for _, position := range key.ChildIndex.Positions[:key.ColumnCount] {
 			for _, version := range record.GetRegister(key.Child.Columns[position].ID) {
 				if !version.Value.IsNull() {
@@ -160,6 +202,7 @@ func (c *childIndex) addDeletedChild(key *schema.ForeignKey, last *merge.Row, to
 	child := removedChild{id: last.GetID()}
 	for _, deletion := range tombstone.Deletions {
 		if deletion.HasMovedRow(child.id.Generation) {
+			c.hasLegacyMove = true
 			return nil
 		}
 		child.origins = append(child.origins, deletion.GetOrigin())

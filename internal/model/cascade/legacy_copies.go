@@ -41,7 +41,7 @@ func (r *Restoration) indexDeletedCopies(table *schema.Table) (map[uint32][]merg
 	}
 	copies := map[uint32][]merge.RowID{}
 	r.deletedCopies[table] = copies
-	return copies, r.scanDeletedRows(table, func(last *merge.Row, tombstone *merge.Tombstone) error {
+	return copies, r.scanDeletedRows(table, r.selectKeysWithRemovals(table), func(last *merge.Row, tombstone *merge.Tombstone) error {
 		for _, source := range tombstone.ListMoveSources() {
 			copies[source] = append(copies[source], last.GetID())
 		}

@@ -16,12 +16,18 @@ type Source interface {
 	GetCatalog() *schema.Catalog
 	ScanRows(table commit.TableID, visit func(birthKey []byte, record *merge.Record) error) error
 	ScanKeysWithRemovals(table commit.TableID, visit func(birthKey []byte, record *merge.Record) error) error
+	// SelectWrittenRecords returns a scan of a superset of the records of table that the commit dot wrote, and of the rows that were separated from
+	// those. It returns nil if that is unknown, if the table has copied rows, or if it would cost as much as ScanRows.
+	SelectWrittenRecords(dot causal.Dot, table commit.TableID) RecordScan
 	FindRowIDs(table *schema.Table, index *schema.Index, prefix []byte, visit func(merge.RowID) error) error
 	CopyRecord(table commit.TableID, birthKey []byte) (*merge.Record, error)
 	GetHistory(table commit.TableID, birthKey []byte, record *merge.Record) ([]merge.Supersession, error)
 	IsPruned(dot causal.Dot) bool
 	IsOnPath(earlier, later causal.Dot) bool
 }
+
+// RecordScan visits records of one table by ascending birth key.
+type RecordScan func(visit func(birthKey []byte, record *merge.Record) error) error
 
 // Visitor receives the rows that a Restoration reaches.
 type Visitor interface {
@@ -54,7 +60,7 @@ type Visitor interface {
 
 // Restoration visits deleted rows, their deleted ancestors, and the children that were removed with any of these. A child was removed
 // with its parent if its deletion or NULL has the origin of the parent's deletion, and its last reference names that parent.
-// No index lists deleted rows, so a restoration scans each side of a foreign key, at most once.
+// The log lists the rows that a recent deletion removed. Otherwise a restoration scans each side of a foreign key, at most once.
 type Restoration struct {
 	// ReturnsAllChildren also restores each child that would stay in a delete conflict, as resolving that could.
 	ReturnsAllChildren bool
@@ -76,6 +82,8 @@ type Restoration struct {
 	references map[*schema.Table][]*schema.ForeignKey
 	children   map[*schema.ForeignKey]*childIndex
 	parents    map[*schema.ForeignKey]*parentIndex
+	// childrenByCause holds the results of indexLoggedChildren.
+	childrenByCause map[*schema.ForeignKey]map[causal.Dot]*childIndex
 	// deletedCopies holds the results of indexDeletedCopies.
 	deletedCopies map[*schema.Table]map[uint32][]merge.RowID
 }
@@ -125,6 +133,7 @@ func NewRestoration(source Source, visitor Visitor) *Restoration {
 		source: source, visitor: visitor, restored: map[rowID]*Parent{}, undoneCauses: map[rowID][]causal.Dot{}, displaced: map[rowID]bool{},
 		repointings: map[rowID][]func() error{}, restoredKeys: map[tableKey]bool{}, deletedCopies: map[*schema.Table]map[uint32][]merge.RowID{},
 		references: map[*schema.Table][]*schema.ForeignKey{}, children: map[*schema.ForeignKey]*childIndex{}, parents: map[*schema.ForeignKey]*parentIndex{},
+		childrenByCause: map[*schema.ForeignKey]map[causal.Dot]*childIndex{},
 	}
 }
 
@@ -235,7 +244,7 @@ func (r *Restoration) visitChildren(table *schema.Table, parent *removedParent) 
 		} else if order == deletedAfterDrop || len(parent.tombstone.Causes) == 0 {
 			continue
 		}
-		found, err := r.indexChildren(key)
+		found, err := r.indexChildrenOf(key, parent.tombstone, parent.tombstone.Causes[0])
 		for _, cause := range parent.tombstone.Causes {
 			for _, child := range found.findChildren(key, cause, parent) {
 				r.visitChild(key, child, cause, parent, order == deletedWithKey && !parent.isCopy)
@@ -322,7 +331,7 @@ func (r *Restoration) hasRemovedChildren(row *DeletedRow, cause causal.Dot) (boo
 		return false, err
 	}
 	for _, key := range r.listReferences(row.Table) {
-		found, err := r.indexChildren(key)
+		found, err := r.indexChildrenOf(key, parent.tombstone, cause)
 		if err != nil || found.mayHaveCollectedChild(cause, parent) || len(found.findChildren(key, cause, parent)) > 0 {
 			return true, err
 		}
