@@ -155,13 +155,14 @@ func (i *index) runPass(p *pass, purpose passPurpose) error {
 	}
 	r, hasNewKeys := &i.indexer.router, false
 	if p.err == nil {
-		i.pins, hasNewKeys = p.pins, r.filter.addElements(p.elements)
+		i.pins, hasNewKeys = p.pins, p.elements != nil
+		r.filter.addElements(p.elements)
 		for _, work := range p.tables {
 			for _, done := range work.tasks {
-				hasNewKeys = r.filter.addElements(done.elements) || hasNewKeys
+				hasNewKeys = hasNewKeys || done.elements != nil // even if the router has added them meanwhile
+				r.filter.addElements(done.elements)
 			}
 			work.tasks, work.parents = nil, nil
-			work.storedParents.Clear()
 		}
 	}
 	i.endPass(p.input, hasNewKeys, p.err)

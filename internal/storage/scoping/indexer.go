@@ -139,10 +139,12 @@ func (x *Indexer) refreshPeriodically() error {
 func (x *Indexer) routeLargeWrites() error {
 	var isRefreshPlanned atomic.Bool
 	for {
-		select {
-		case <-x.lifetime.Done():
-			return nil
-		case <-x.router.queue.becameLarge:
+		for !x.router.queue.isLarge() {
+			select {
+			case <-x.lifetime.Done():
+				return nil
+			case <-x.router.queue.becameLarge:
+			}
 		}
 		err := x.routeWrites(x.lifetime, func(*Membership) error { return nil })
 		if x.logFailure(err); !isRefreshPlanned.Swap(true) {
@@ -155,7 +157,9 @@ func (x *Indexer) routeLargeWrites() error {
 		if err != nil {
 			delay = refreshInterval
 		}
-		_ = concurrent.Sleep(x.lifetime, delay)
+		if err := concurrent.Sleep(x.lifetime, delay); err != nil {
+			return err
+		}
 	}
 }
 

@@ -20,16 +20,17 @@ const (
 	patientCount = 20 * clinicCount
 )
 
-// Each row of patients, visits and results is in the clinic id % clinicCount. A patient has two visits, each with one result, and two tags.
-const clinicSchema = `CREATE DATABASE main;
+const emptySchema = `CREATE DATABASE main;
 CREATE TABLE drugs (id INT PRIMARY KEY, price INT);
 CREATE TABLE patients (id INT PRIMARY KEY, clinic INT, phone INT, KEY by_clinic (clinic));
 CREATE TABLE visits (id INT PRIMARY KEY, patient INT, weight INT, CONSTRAINT visit_patient FOREIGN KEY (patient) REFERENCES patients (id) ON DELETE CASCADE);
 CREATE TABLE results (id INT PRIMARY KEY, visit INT, dose INT, FOREIGN KEY (visit) REFERENCES visits (id) ON DELETE CASCADE);
 CREATE TABLE tags (tag INT, patient INT, PRIMARY KEY (tag, patient), FOREIGN KEY (patient) REFERENCES patients (id) ON DELETE CASCADE);
 CALL mesh_set_scope_root('patients', 'clinic');
-CALL mesh_set_scope_table('drugs', 'shared');
-INSERT INTO drugs WITH RECURSIVE n (id) AS (SELECT 0 UNION ALL SELECT id + 1 FROM n WHERE id < 159) SELECT id, 0 FROM n;
+CALL mesh_set_scope_table('drugs', 'shared')`
+
+// Each row of patients, visits and results is in the clinic id % clinicCount. A patient has two visits, each with one result, and two tags.
+const clinicRows = `INSERT INTO drugs WITH RECURSIVE n (id) AS (SELECT 0 UNION ALL SELECT id + 1 FROM n WHERE id < 159) SELECT id, 0 FROM n;
 INSERT INTO patients SELECT id, id % 8, 0 FROM drugs;
 INSERT INTO visits SELECT id, id, 0 FROM patients UNION SELECT id + 160, id, 0 FROM patients;
 INSERT INTO results SELECT id, id, 0 FROM visits;
@@ -45,11 +46,16 @@ type indexedServer struct {
 	cursors map[string]scope.Cursor
 }
 
-func newIndexedServer(t *testing.T, configure ...func(*store.Options)) *indexedServer {
-	s := &indexedServer{Node: scopetest.NewServer(t, "server", configure...), t: t, cursors: map[string]scope.Cursor{}}
-	s.Run(clinicSchema)
-	s.indexer = scoping.OpenIndexer(s.Store, s.GetScopeDefinitions)
+func openIndexer(t *testing.T, server *scopetest.Node) *indexedServer {
+	server.Exporter.Close() // its indexer would adopt the stored indexes
+	s := &indexedServer{server, t, scoping.OpenIndexer(server.Store, server.GetScopeDefinitions), map[string]scope.Cursor{}}
 	t.Cleanup(func() { s.indexer.Close() })
+	return s
+}
+
+func newIndexedServer(t *testing.T, configure ...func(*store.Options)) *indexedServer {
+	s := openIndexer(t, scopetest.NewServer(t, "server", configure...))
+	s.Run(emptySchema + ";\n" + clinicRows)
 	for clinic := range clinicCount {
 		s.Run(fmt.Sprintf("CALL mesh_set_scope('%d', '[%[1]d]')", clinic))
 		require.Len(t, s.listChanges(fmt.Sprint(clinic)), patientCount/clinicCount*rowsPerPatient+patientCount)
@@ -276,4 +282,30 @@ func TestChangeHasStoredRecordUntilCollection(t *testing.T) {
 	assert.NotNil(t, s.listChanges("0")[0].Stored)
 	require.NotZero(t, s.CollectAll().CommitsPruned)
 	assert.Nil(t, s.listChanges("1")[0].Stored)
+}
+
+// The result is routed before the filter has its visit. The router then adds that visit by itself.
+func TestWriteDuringPassReachesRowThatThePassAdds(t *testing.T) {
+	s := newIndexedServer(t)
+	s.Run("INSERT INTO patients VALUES (1000, 99, 0);\nINSERT INTO visits VALUES (1000, 1000, 0)")
+	s.listChanges("0")
+	s.Run("UPDATE patients SET clinic = 0 WHERE id = 1000")
+	runPass, err := s.indexer.StartPass("0")
+	require.NoError(t, err)
+	for _, statement := range []string{"INSERT INTO results VALUES (1000, 1000, 0)", "UPDATE visits SET weight = 1 WHERE id = 1000"} {
+		s.Run(statement)
+		s.listChanges("1")
+	}
+	require.NoError(t, runPass())
+	assert.Len(t, s.listChanges("0"), 3)
+}
+
+// A StepBytes of 65,536 streams a pass from 32 marks on.
+func TestStreamedPassHasTheCursorThatItAnnounced(t *testing.T) {
+	s := newIndexedServer(t, func(options *store.Options) { options.StepBytes, options.DisableBackgroundWork = 1<<16, false })
+	for round := range 5 {
+		s.Run(fmt.Sprintf("UPDATE results SET dose = %d + 1;\nUPDATE patients SET phone = %[1]d + 1;\nUPDATE drugs SET price = %[1]d + 1 WHERE id = 0", round))
+		assert.Len(t, s.listChanges("0"), 61)
+		assert.Empty(t, s.listChanges("0"))
+	}
 }

@@ -55,19 +55,17 @@ func newFilterElement(table commit.TableID, key []byte, slot int) filterElement 
 	return filterElement(hashKey(table, key)) | filterElement(slot)
 }
 
-// addElements returns false if the filter already has all of elements.
-func (f *keyFilter) addElements(elements []filterElement) (hasNew bool) {
+func (f *keyFilter) addElements(elements []filterElement) {
 	for part := range slices.Chunk(elements, keysPerTask) { // a large scope's start delays no other
 		f.mutex.Lock()
 		table := f.reserveLocked(len(part))
 		for _, element := range part {
 			if insertElement(table, uint64(element)) {
-				hasNew, f.elementCount = true, f.elementCount+1
+				f.elementCount++
 			}
 		}
 		f.mutex.Unlock()
 	}
-	return hasNew
 }
 
 // reserveLocked returns the table, with room for addedCount more elements.

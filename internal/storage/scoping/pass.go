@@ -3,7 +3,6 @@ package scoping
 import (
 	"bytes"
 	"cmp"
-	"encoding/binary"
 	"slices"
 	"sync"
 
@@ -19,8 +18,8 @@ import (
 const (
 	// keysPerTask is a few milliseconds of work.
 	keysPerTask = 1024
-	// scannedConflictsPerLookup is the number of conflicts that a scan reads in the time of one lookup.
-	scannedConflictsPerLookup = 8
+	// scannedKeysPerLookup is the number of conflicts or entries that a scan reads in the time of one lookup.
+	scannedKeysPerLookup = 8
 	// concurrentTableCount lets the serial steps of one table overlap the decisions of the next.
 	concurrentTableCount = 3
 )
@@ -34,6 +33,8 @@ type pass struct {
 	// getNewEpochs describes the commits that the index lacks.
 	getNewEpochs func() map[causal.Epoch]newEpoch
 	elements     []filterElement // of values and pins
+	// hasAllParents is true if tableWork.parents has every entry.
+	hasAllParents bool
 
 	// stored is closed when the pass has failed with err, or the index has stored it.
 	stored chan struct{}
@@ -65,9 +66,8 @@ type tableWork struct {
 	// roundCount is the number of ascending series in tasks.
 	roundCount int
 	changes    []Change // by ascending key
-	// parents has the result of entry.getParentFingerprint for each decided record, if the table has children. storedParents caches that of others.
-	parents       map[string]uint64
-	storedParents sync.Map
+	// parents has the result of entry.getParentFingerprint for each decided record, if the table has children. In a large pass, it has all.
+	parents map[string]uint64
 	// changedParents and createdParents have the present keys whose children can have another decision.
 	changedParents, createdParents [][]byte
 }
@@ -77,6 +77,7 @@ func newPass(updated *index, membership *Membership, input passInput) *pass {
 	for id, rule := range membership.Rules.ByTable {
 		p.tables[id] = &tableWork{rule: rule, finished: make(chan struct{})}
 	}
+	p.hasAllParents = input.count >= keysPerTask && uint64(input.count*scannedKeysPerLookup) >= updated.state.entryCount
 	p.getNewEpochs = sync.OnceValue(func() map[causal.Epoch]newEpoch {
 		epochs := map[causal.Epoch]newEpoch{}
 		for _, added := range input.routed.ListMissing(input.indexed) {
@@ -105,10 +106,19 @@ func (p *pass) decideTables() error {
 		defer close(work.finished)
 		if work.rule.Parent != nil {
 			parent := p.tables[work.rule.Parent.Table.ID]
-			if pool.Size > 1 {
-				concurrent.RunWithoutCore(func() { <-parent.finished })
+			waitForParent := func() {
+				select {
+				case <-parent.finished:
+					work.err = parent.err
+				case <-pool.Context.Done(): // the parent's task may never start
+					work.err = pool.Context.Err()
+				}
 			}
-			work.err = parent.err
+			if pool.Size > 1 {
+				concurrent.RunWithoutCore(waitForParent)
+			} else {
+				waitForParent()
+			}
 		}
 		if work.err == nil {
 			work.err = cmp.Or(p.decideTable(work), checkReads())
@@ -118,13 +128,13 @@ func (p *pass) decideTables() error {
 }
 
 func (p *pass) decideTable(work *tableWork) (err error) {
-	if err := p.addReferringRows(work); err != nil {
+	if err := cmp.Or(p.addReferringRows(work), p.loadParents(work)); err != nil {
 		return err
 	}
 	for len(work.found)+len(work.marked) > 0 { // a decision can add keys of its own table
 		candidates, firstTask := work.takeCandidates(), len(work.tasks)
 		if work.conflictingKeys == nil && p.isIndexed(work.rule) {
-			if work.conflictingKeys, err = p.findConflictingKeys(p.index.indexer.lifetime, work.rule, scannedConflictsPerLookup*len(candidates)); err != nil {
+			if work.conflictingKeys, err = p.findConflictingKeys(p.index.indexer.lifetime, work.rule, scannedKeysPerLookup*len(candidates)); err != nil {
 				return err
 			}
 		}
@@ -143,11 +153,20 @@ func (p *pass) decideTable(work *tableWork) (err error) {
 	return p.addChildren(work)
 }
 
+// loadParents reads the entries of a table with children at once, if that is cheaper than a lookup for each child.
+func (p *pass) loadParents(work *tableWork) error {
+	if len(work.rule.Children) == 0 {
+		return nil
+	} else if work.parents = map[string]uint64{}; !p.hasAllParents || work.isWhole {
+		return nil
+	}
+	return p.index.scanEntries(kv.EncodeNumbers(uint64(work.rule.Table.ID)), func(id derive.RowID, held entry) {
+		work.parents[id.Key] = held.getParentFingerprint(id.Key)
+	})
+}
+
 // addResults combines one round of tasks.
 func (p *pass) addResults(work *tableWork, tasks []*decisionTask) (err error) {
-	if work.parents == nil && len(work.rule.Children) > 0 {
-		work.parents = make(map[string]uint64, len(work.decided[0]))
-	}
 	changes := make([][]Change, len(tasks))
 	for position, done := range tasks {
 		changes[position], done.changes = done.changes, nil
@@ -301,19 +320,14 @@ func (t *decisionTask) addDependents(decided candidate, key string, before, afte
 // findIndexedParent returns the usual parent, which has its birth key and one insert, without reading it or its ancestors. Its table is decided.
 func (p *pass) findIndexedParent(table commit.TableID, key []byte) (*scope.Parent, error) {
 	work := p.tables[table]
-	if fingerprint, isDecided := work.parents[string(key)]; isDecided {
+	if fingerprint, isKnown := work.parents[string(key)]; isKnown {
 		return scope.DecodeParent(fingerprint), nil
-	} else if fingerprint, isCached := work.storedParents.Load(string(key)); isCached {
-		return scope.DecodeParent(fingerprint.(uint64)), nil
+	} else if p.hasAllParents || work.isWhole {
+		return nil, nil
 	}
-	encoded, readErr := p.View.Store.ReadScopeIndex().Get(p.index.entrySpace, append(binary.BigEndian.AppendUint64(make([]byte, 0, 8+len(key)), uint64(table)), key...))
-	birthKey := string(key)
-	held, err := decodeEntry(birthKey, encoded)
-	if readErr != nil || err != nil {
-		return nil, cmp.Or(readErr, err)
-	}
-	work.storedParents.Store(birthKey, held.getParentFingerprint(birthKey))
-	return scope.DecodeParent(held.getParentFingerprint(birthKey)), nil
+	encoded, readErr := p.View.Store.ReadScopeIndex().Get(p.index.entrySpace, append(kv.EncodeNumbers(uint64(table)), key...))
+	held, err := decodeEntry(string(key), encoded)
+	return scope.DecodeParent(held.getParentFingerprint(string(key))), cmp.Or(readErr, err)
 }
 
 // listUniquePrefixes returns the key prefix of each unique conflict of a row in the record at key.

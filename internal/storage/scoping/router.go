@@ -279,7 +279,7 @@ func (r *router) takeMarks(taker *subscription) passInput {
 	return taken
 }
 
-// finishPass follows a pass that is stored. hasNewKeys is true if it has added keys to the filter.
+// finishPass follows a pass that is stored. hasNewKeys is true if it has keys that the filter can have lacked at its start.
 func (r *router) finishPass(taker *subscription, taken passInput, hasNewKeys bool) {
 	if taker.revision = taken.revisions.Revision; hasNewKeys && r.firstNeededBatch[taker] < r.batchCount {
 		taker.needsReplay = true

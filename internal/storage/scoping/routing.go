@@ -171,7 +171,7 @@ func (g *routing) prepareTable(table *routedTable) (err error) {
 		}
 	}
 	if extsort.SortByKey(table.sorted, table.getKey); table.rule.OwnerKey != nil {
-		table.conflictingKeys, err = g.shared.findConflictingKeys(g.indexer.lifetime, table.rule, scannedConflictsPerLookup*count)
+		table.conflictingKeys, err = g.shared.findConflictingKeys(g.indexer.lifetime, table.rule, scannedKeysPerLookup*count)
 	}
 	return err
 }

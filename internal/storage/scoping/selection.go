@@ -62,6 +62,11 @@ func (s *Selector) selectRecord(rule *scope.Rule, key, stored []byte, needsValue
 	if selection.isAbridged = derivedOwners != nil; s.err != nil {
 		return selection, s.err
 	}
+	if s.reusedRecord != nil && record.IsPlain() && record.Forwarding == nil && record.HasOneRow() && !s.mayHaveEntryConflict(rule.Table.ID, key) {
+		if access := s.findAccess(rule, (*merge.Row)(record)); access.IsFull() {
+			return s.selectWholeRow(rule, record, access), cmp.Or(s.err, s.checkReads())
+		}
+	}
 	selection.hasMovedRow = record.Forwarding != nil || record.HasKeyVersion()
 	var withheld []commit.Reference
 	var partialRows []*merge.Row
@@ -112,6 +117,15 @@ func (s *Selector) selectRecord(rule *scope.Rule, key, stored []byte, needsValue
 		selection.Record.Verdicts = s.listVerdicts(rule, record, selection, partialRows)
 	}
 	return selection, cmp.Or(s.err, s.checkReads())
+}
+
+// selectWholeRow is a fast selectRecord for reusedRecord, if its only row is shown, has full access, and is in no conflict over an index entry.
+// Members is not set.
+func (s *Selector) selectWholeRow(rule *scope.Rule, record *merge.Record, access scope.Access) Selection {
+	if len(rule.Children) == 0 {
+		return Selection{Record: record}
+	}
+	return Selection{Record: record, parents: []parentKey{{string(record.BirthKey), newParent((*merge.Row)(record), access).GetFingerprint()}}}
 }
 
 // listUnselectedValues returns the values of row in record that merge.Record.SelectRow omits, as the reserve copy of a separated insert.

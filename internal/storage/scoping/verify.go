@@ -5,7 +5,9 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 
+	"meshdb/internal/model/merge"
 	"meshdb/internal/model/scope"
 	"meshdb/internal/storage/kv"
 )
@@ -41,7 +43,7 @@ func (m *Membership) verifyTable(rule *scope.Rule) error {
 	})
 	compare := func(key []byte, expected entry) error {
 		actual, err := decodeEntry(string(key), entries[string(key)])
-		if delete(entries, string(key)); err == nil && !bytes.Equal(expected.appendTo(nil, key), actual.appendTo(nil, key)) {
+		if delete(entries, string(key)); err == nil && !bytes.Equal(expected.appendTo(nil, key), actual.appendTo(nil, key)) && !selector.isChangedByCollection(rule, key, actual, expected) {
 			err = fmt.Errorf("the index of scope %s has the entry %+v for key %x of table %s, expected %+v", m.Name, actual, key, table.Name, expected)
 		}
 		return err
@@ -56,4 +58,16 @@ func (m *Membership) verifyTable(rule *scope.Rule) error {
 		err = cmp.Or(err, compare([]byte(key), entry{}))
 	}
 	return err
+}
+
+// isChangedByCollection reports whether collecting a tombstone at key can have turned before into after. That removes the clock of the deletion,
+// which is in the fingerprint of a former parent, and the owner of a deletion that records none; see addMissingOwners.
+func (s *Selector) isChangedByCollection(rule *scope.Rule, key []byte, before, after entry) bool {
+	differsOnlyInClocks := before.fingerprint == after.fingerprint && before.isAltered == after.isAltered &&
+		slices.EqualFunc(before.parents, after.parents, func(left, right parentKey) bool {
+			return left == right || left.key == right.key && left.fingerprint&right.fingerprint&formerParentFlag != 0 && uint32(left.fingerprint) == uint32(right.fingerprint)
+		})
+	return rule.Positions != nil && slices.ContainsFunc(s.loadRecord(rule.Table, string(key)).GetPresence(), func(version merge.Version) bool {
+		return version.IsDeletion() && s.View.IsPruned(version.Dot) && (differsOnlyInClocks || scope.NeedsOwner(&version) && version.GetOwner() == nil)
+	})
 }

@@ -25,7 +25,7 @@ type writeQueue struct {
 	keyCount, storedBytes       atomic.Int64
 	// rewriteCount counts the writes that have changed records without a copy. A copy is valid while it is unchanged.
 	rewriteCount atomic.Uint64
-	// becameLarge receives a value when the queue has more than a sixteenth of a limit.
+	// becameLarge receives a value when isLarge is true after a write.
 	becameLarge chan struct{}
 
 	mutex  sync.Mutex
@@ -114,13 +114,17 @@ func (q *writeQueue) FinishWrite(observer derive.Observer, commitCount uint64) {
 	q.writes = append(q.writes, finished)
 	q.mutex.Unlock()
 	// The write itself counts as one key.
-	keyCount, storedBytes := q.keyCount.Add(finished.keyCount.Add(1)), q.storedBytes.Add(finished.storedBytes.Load())
-	if keyCount > q.maxKeyCount/16 || storedBytes > q.maxStoredBytes/16 || finished.lostTables != nil {
+	q.keyCount.Add(finished.keyCount.Add(1))
+	if q.storedBytes.Add(finished.storedBytes.Load()); q.isLarge() {
 		select {
 		case q.becameLarge <- struct{}{}:
 		default:
 		}
 	}
+}
+
+func (q *writeQueue) isLarge() bool {
+	return q.keyCount.Load() > q.maxKeyCount/64 || q.storedBytes.Load() > q.maxStoredBytes/16
 }
 
 // ObserveRewrite implements store.ChangeWatcher.
