@@ -24,8 +24,6 @@ type Delta struct {
 	// The changes are all after AfterSequence, which is at most that of the requested cursor. EstimatedChangeCount is about their number.
 	AfterSequence        uint64
 	EstimatedChangeCount int
-	// Changes is the result of CollectChanges.
-	Changes []Change
 
 	// listed has the changes that precede those of pass, which can be nil or still running. The node has those through knownSequence.
 	listed        tableChanges
@@ -44,11 +42,6 @@ func (x *Indexer) ListChanges(ctx context.Context, name string, cursor scope.Cur
 		return Delta{}, err
 	}
 	delta, err := x.listChanges(ctx, used, cursor)
-	if err == nil {
-		if delta.Changes, err = delta.CollectChanges(); err != nil {
-			delta.View.Release()
-		}
-	}
 	if err != nil {
 		return Delta{}, fmt.Errorf("indexing scope %s: %w", name, err)
 	}

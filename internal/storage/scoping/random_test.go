@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -49,7 +50,8 @@ var (
 		"ALTER TABLE visits {DROP FOREIGN KEY visit_patient|ADD CONSTRAINT visit_patient FOREIGN KEY (patient) REFERENCES patients (id) ON UPDATE CASCADE}",
 		"ALTER TABLE {visits|results} {ADD COLUMN extra# INT NOT NULL DEFAULT 1|ADD CHECK (id < 5)}",
 	}
-	choicePattern = regexp.MustCompile(`#|\{[^}]*\}`)
+	ownerKeyLossPattern = regexp.MustCompile(`DROP FOREIGN KEY|'visits', 'shared'`)
+	choicePattern       = regexp.MustCompile(`#|\{[^}]*\}`)
 )
 
 // passHistory interleaves the passes of a server with its writes, and with those of another server and its laptops.
@@ -174,8 +176,11 @@ func (h *passHistory) runStep() {
 		h.steps = append(h.steps, "refresh")
 		require.NoError(h.t, h.indexer.RefreshIndexes())
 	case draw < 98:
-		h.steps = append(h.steps, "collection on "+node.GetOptions().Node)
-		node.CollectAll()
+		// A collection can change the decision of a row whose table has lacked its owner key; see journal/scope-router.md.
+		if !slices.ContainsFunc(h.steps, ownerKeyLossPattern.MatchString) {
+			h.steps = append(h.steps, "collection")
+			h.CollectAll()
+		}
 	default:
 		h.finishPasses("0", "1", "2")
 		h.steps = append(h.steps, "power loss")
@@ -188,12 +193,14 @@ func TestRandomPasses(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*historyCount; seed++ {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
-			discardLog := func(options *store.Options) { options.Logger = slog.New(slog.DiscardHandler) }
-			server := scopetest.NewServer(t, "server", discardLog, func(options *store.Options) { options.StepBytes = []int{0, 256}[seed%2] })
 			h := &passHistory{random: rand.New(rand.NewPCG(seed, 0)), running: map[string]func() error{}, records: map[string]map[derive.RowID]uint64{}}
-			h.indexedServer, h.other = openIndexer(t, server), scopetest.NewServer(t, "other", discardLog)
+			configure := func(options *store.Options) {
+				options.Logger, options.Now = slog.New(slog.DiscardHandler), func() time.Time { return time.Date(2027, 1, 1, 0, 0, len(h.steps), 0, time.UTC) }
+			}
+			server := scopetest.NewServer(t, "server", configure, func(options *store.Options) { options.StepBytes = []int{0, 256}[seed%2] })
+			h.indexedServer, h.other = openIndexer(t, server), scopetest.NewServer(t, "other", configure)
 			h.other.Run(emptySchema + ";\nCALL mesh_set_scope('0', '[0]');\nCALL mesh_set_scope('1', '[1]');\nCALL mesh_set_scope('2', '[1, 2]')")
-			h.laptops = []*scopetest.Node{scopetest.NewLaptop(h.other, "laptop0", "0", discardLog), scopetest.NewLaptop(h.other, "laptop1", "1", discardLog)}
+			h.laptops = []*scopetest.Node{scopetest.NewLaptop(h.other, "laptop0", "0", configure), scopetest.NewLaptop(h.other, "laptop1", "1", configure)}
 			defer func() {
 				if h.finishPasses(slices.Sorted(maps.Keys(h.running))...); t.Failed() {
 					t.Logf("steps:\n%s\nthe server has:\n%s", strings.Join(h.steps, "\n"), strings.Join(h.DescribeStoredRecords(), "\n"))
