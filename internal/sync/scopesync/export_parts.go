@@ -102,7 +102,7 @@ func (c *partChoice) addSharedParts() (err error) {
 	c.removeUnusableParts(map[string]uint64{c.scopeName: c.selection})
 	chain := c.cache.acquireChain(c.scopeName, c.cursor, c.limits)
 	if chain == nil {
-		// Only the index can tell that a cursor needs a whole copy.
+		// Only the index can tell that a cursor of its own needs a whole copy.
 		if err := c.startDownload(nil); err != nil {
 			return err
 		} else if c.delta.IsWhole && c.cursor.Run != 0 {

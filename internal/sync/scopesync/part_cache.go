@@ -40,10 +40,10 @@ type sharedPart struct {
 	vector causal.Vector
 }
 
-// continues reports whether the part has the next changes after cursor, and few others. Only a whole copy continues the zero cursor.
+// continues reports whether the part has the next changes after cursor, and few others. A whole copy continues the cursors of unknown processes.
 func (p *sharedPart) continues(cursor scope.Cursor) bool {
-	if p.isWhole || cursor.Run == 0 {
-		return p.isWhole && cursor.Run == 0
+	if p.isWhole {
+		return cursor.Run != p.cursor.Run && !slices.ContainsFunc(p.earlier, func(earlier scope.Cursor) bool { return earlier.Run == cursor.Run })
 	}
 	includesCursor := func(other scope.Cursor) bool { return other.Includes(cursor) }
 	if cursor.Sequence < p.afterSequence || cursor.Sequence >= p.cursor.Sequence || !includesCursor(p.cursor) && !slices.ContainsFunc(p.earlier, includesCursor) {

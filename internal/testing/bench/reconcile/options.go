@@ -33,6 +33,8 @@ type Options struct {
 	CutInterval time.Duration
 	// SharedBitsPerSecond, unless it is 0, limits the sum of the laptops' traffic in each direction.
 	SharedBitsPerSecond float64
+	// ArrivalInterval is the time between the link-ups of two laptops.
+	ArrivalInterval time.Duration
 	// Fault, if not empty, occurs FaultDelay after link-up.
 	Fault      Fault
 	FaultDelay time.Duration
@@ -109,6 +111,8 @@ func (f *Fixture) ValidateOptions(o Options) error {
 		return errors.New("a timeline needs a return of scoped laptops without a fault, daily edits or photos")
 	case o.EndsAfterWait && (!f.Specification.HasScopedLaptops || o.RecordsTimeline || o.isLaterSync()):
 		return errors.New("a run that ends after the wait needs a return of scoped laptops without a timeline, daily edits or photos")
+	case o.ArrivalInterval < 0 || o.ArrivalInterval > 0 && (o.Fault != "" || o.EndsAfterWait):
+		return fmt.Errorf("the arrival interval (%v) must not be negative, and needs a whole sync without a fault", o.ArrivalInterval)
 	case o.DailyEditCount > 0 && o.PhotoCount > 0:
 		return errors.New("a run has daily edits or photos, not both")
 	case o.isLaterSync() && (len(f.LaptopNames) > 1 || f.Specification.WorkloadDirectory != ""):

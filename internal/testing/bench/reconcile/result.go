@@ -3,6 +3,7 @@ package reconcile
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -26,6 +27,9 @@ type NodeResult struct {
 // Result holds the figures of a run whose answer was right.
 type Result struct {
 	Seconds float64 `json:"seconds"`
+	// MedianSyncSeconds and MaxSyncSeconds count from each laptop's own link-up. They are zero with one laptop.
+	MedianSyncSeconds float64 `json:"median_sync_seconds,omitempty"`
+	MaxSyncSeconds    float64 `json:"max_sync_seconds,omitempty"`
 	// OperationsUp is the total of the laptops' backlogs; each laptop receives OperationsDown.
 	OperationsUp      int     `json:"operations_up"`
 	OperationsDown    int     `json:"operations_down"`
@@ -64,11 +68,16 @@ type Result struct {
 
 func (r *Result) addTransfers(transfers []transfer, duration time.Duration, conditions link.Conditions) {
 	r.Seconds = duration.Seconds()
+	var syncSeconds []float64
 	for index := range transfers {
 		transfer := &transfers[index]
+		syncSeconds = append(syncSeconds, transfer.duration.Seconds())
 		r.BytesUp += transfer.bytesUp
 		r.BytesDown += transfer.bytesDown
 		r.CutCount += transfer.cutCount
+	}
+	if slices.Sort(syncSeconds); len(syncSeconds) > 1 {
+		r.MedianSyncSeconds, r.MaxSyncSeconds = syncSeconds[len(syncSeconds)/2], slices.Max(syncSeconds)
 	}
 	r.BytesPerOperation = float64(r.BytesUp+r.BytesDown) / float64(r.OperationsUp+len(transfers)*r.OperationsDown)
 	if conditions.BitsPerSecond > 0 {
@@ -98,6 +107,9 @@ func (r Result) String() string {
 	}
 	if r.WaitSeconds > 0 {
 		fmt.Fprintf(&text, "  wait             %.2f s\n", r.WaitSeconds)
+	}
+	if r.MaxSyncSeconds > 0 {
+		fmt.Fprintf(&text, "  a laptop's sync  median %.2f s, max %.2f s\n", r.MedianSyncSeconds, r.MaxSyncSeconds)
 	}
 	if r.ServerStartSeconds > 0 {
 		fmt.Fprintf(&text, "  server's start   %.2f s of that\n", r.ServerStartSeconds)

@@ -249,12 +249,14 @@ func (r *run) measureSync(ctx context.Context, serverStart time.Time) (start, en
 	}
 	group, syncContext := errgroup.WithContext(ctx)
 	for index, laptop := range r.laptops {
-		group.Go(func() error { return r.returnLaptop(syncContext, laptop, &transfers[index]) })
+		group.Go(func() error {
+			return r.returnLaptop(syncContext, laptop, time.Duration(index)*r.ArrivalInterval, &transfers[index])
+		})
 	}
 	if r.Fault != "" {
 		group.Go(func() error { return r.injectFault(syncContext) })
 	}
-	if r.lastCommitIDs != nil {
+	if r.lastCommitIDs != nil && r.ArrivalInterval == 0 {
 		group.Go(func() error { return r.measureWait(syncContext, start) })
 	}
 	if r.RecordsTimeline {

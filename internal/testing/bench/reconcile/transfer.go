@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"meshdb/internal/app/cluster"
+	"meshdb/internal/base/concurrent"
 	"meshdb/internal/testing/bench/link"
 )
 
@@ -13,14 +14,20 @@ import (
 type transfer struct {
 	bytesUp, bytesDown int64
 	cutCount           int
+	// duration is the time from the laptop's own link-up until its sync has returned.
+	duration time.Duration
 	// proxy and hasReturned are read by the timeline during the return.
 	proxy       atomic.Pointer[link.Link]
 	hasReturned atomic.Bool
 }
 
-// returnLaptop starts laptop if it is stopped, and reconciles it with the server that survives the run.
-func (r *run) returnLaptop(ctx context.Context, laptop *cluster.Node, total *transfer) error {
+// returnLaptop waits for delay, starts laptop if it is stopped, and reconciles it with the server that survives the run.
+func (r *run) returnLaptop(ctx context.Context, laptop *cluster.Node, delay time.Duration, total *transfer) error {
 	defer total.hasReturned.Store(true)
+	if err := concurrent.Sleep(ctx, delay); err != nil {
+		return err
+	}
+	defer func(start time.Time) { total.duration = time.Since(start) }(time.Now())
 	if r.DailyEditCount > 0 {
 		if err := laptop.Restart(ctx); err != nil {
 			return err

@@ -2,6 +2,7 @@
 package target
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"regexp"
@@ -51,6 +52,8 @@ var allCases = []Case{
 	{name: "daily", setOptions: func(o *reconcile.Options) { o.DailyEditCount = 100 }},
 	{name: undisturbedCaseName, isWholeClinic: true},
 	{name: "clinic_cold", isWholeClinic: true, setOptions: func(o *reconcile.Options) { o.IsCold = true }},
+	{name: "staggered", isWholeClinic: true, setOptions: func(o *reconcile.Options) { o.ArrivalInterval = 2 * time.Second }},
+	{name: "clinic_100_mbit", isWholeClinic: true, setOptions: func(o *reconcile.Options) { o.SharedBitsPerSecond = 100e6 }},
 	{name: "slow_fsync", isWholeClinic: true, setOptions: func(o *reconcile.Options) { o.FsyncDelay = 20 * time.Millisecond }},
 	{name: "kill", isWholeClinic: true, fault: reconcile.FaultKill},
 	{name: "destroy", isWholeClinic: true, fault: reconcile.FaultDestroy},
@@ -128,7 +131,7 @@ func (c Case) runReturn(ctx context.Context, fixture *reconcile.Fixture, options
 		options.ProfilePrefix += c.name + "-"
 	}
 	if c.isWholeClinic {
-		options.SharedBitsPerSecond = clinicBitsPerSecond
+		options.SharedBitsPerSecond = cmp.Or(options.SharedBitsPerSecond, clinicBitsPerSecond)
 	} else if fixture, err = fixture.SelectFirstLaptop(); err != nil {
 		return result, err
 	}
