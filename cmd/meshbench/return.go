@@ -33,6 +33,7 @@ func newReturnCommand(global *globalOptions) *cobra.Command {
 	flags.Float64Var(&c.linkMegabits, "link-mbit", 0, "bandwidth of each laptop's link in Mbit/s, each way")
 	flags.Float64Var(&c.uplinkMegabits, "uplink-mbit", 0, "bandwidth from each laptop in Mbit/s (default --link-mbit)")
 	flags.Float64Var(&c.sharedMegabits, "shared-mbit", 0, "bandwidth that all laptops share in Mbit/s, each way")
+	flags.DurationVar(&c.options.ArrivalInterval, "arrival-interval", 0, "time between the link-ups of two laptops")
 	flags.DurationVar(&c.options.Link.RoundTrip, "round-trip", 0, "round-trip time of each laptop's link")
 	flags.DurationVar(&c.options.CutInterval, "cut-every", 0, "cut each laptop's connection at this interval")
 	flags.StringVar((*string)(&c.options.Fault), "fault", "", "kill (and restart) or destroy the server during the return")

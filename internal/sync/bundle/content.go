@@ -47,7 +47,7 @@ func (w *Writer) WriteSegments(ctx context.Context, replica *statesync.Replica, 
 }
 
 // WriteSnapshot writes the chunks of exporter, and closes it.
-func (w *Writer) WriteSnapshot(ctx context.Context, exporter snapshot.Exporter) error {
+func (w *Writer) WriteSnapshot(ctx context.Context, exporter snapshot.ChunkSource) error {
 	defer exporter.Close()
 	for index := uint64(0); ; index++ {
 		chunk, isLast, err := exporter.ReadChunk(ctx, index)

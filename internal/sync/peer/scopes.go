@@ -112,8 +112,11 @@ func (n *Network) maintainScopes() {
 	err := n.scopeReplica.RemoveExpiredTransfers()
 	if err == nil && !n.identity.IsScoped() && n.listener != nil && n.GetReadiness().Check(readiness.StoreCondition{}) == nil {
 		err = errors.Join(n.GetScopes().ReleaseExpiredPins(n.lifetime, n.advertisedAddress != ""), n.GetScopes().LogWarnings())
+		if n.advertisedAddress != "" {
+			err = errors.Join(err, n.scopeReplica.WarmIndexes())
+		}
 	}
 	if err != nil && n.lifetime.Err() == nil {
-		n.logger.Warn("expiring the pins and transfers of scopes failed", "error", err)
+		n.logger.Warn("maintaining the pins, transfers and indexes of scopes failed", "error", err)
 	}
 }

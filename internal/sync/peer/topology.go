@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"meshdb/internal/sync/membership"
+	"meshdb/internal/sync/scopelink"
 
 	"github.com/cespare/xxhash/v2"
 )
@@ -93,12 +94,18 @@ func (n *Network) updateDialersLocked() {
 	}
 }
 
-// listSubstitutesLocked returns the servers in a laptop's order. A scoped one prefers that of its last download, since another sends a whole copy.
+// listSubstitutesLocked returns the servers in a laptop's order. A scoped one prefers that of its last download, since another sends a whole copy,
+// and then follows the order of its scope, whose first servers have its index.
 func (n *Network) listSubstitutesLocked() []string {
-	if source := n.scopeReplica.GetLastSource(); slices.Contains(n.randomOrder, source) {
-		return append([]string{source}, n.randomOrder...)
+	if !n.identity.IsScoped() {
+		return n.randomOrder
 	}
-	return n.randomOrder
+	base := n.scopeReplica.GetScopeBase()
+	order := scopelink.SortSubstitutes(base.Scope, n.randomOrder)
+	if slices.Contains(order, base.Source) {
+		return append([]string{base.Source}, order...)
+	}
+	return order
 }
 
 // linkServersLocked goes through the servers that are not yet visited until linkCount of them work, and

@@ -122,7 +122,7 @@ func (r *Replica) openDownload(ctx context.Context, e *export, options replicati
 			return err
 		}
 		// On a lasting link, a copy would cost another download to drop it.
-		if plan.PublicKey != "" && (options.NeedsChanges || plan.IsRowForm || plan.measureCommits(view, maxPromptCopyBytes) > maxPromptCopyBytes) {
+		if plan.PublicKey != "" && (options.NeedsChanges || plan.IsRowForm || measureCommits(view, plan.sentRanges, maxPromptCopyBytes) > maxPromptCopyBytes) {
 			e.awaited = view.SelectCommits()
 		}
 	}

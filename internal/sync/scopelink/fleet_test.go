@@ -46,6 +46,8 @@ type testNode struct {
 	replica     *Replica
 	driver      *replicationtest.Node
 	serverLinks []*replicationtest.End
+	// storedConfirmation is replicated without a link, as by a stored contact.
+	storedConfirmation causal.Vector
 	// clockOffset and uptimeOffset advance the store's clocks by that many nanoseconds.
 	clockOffset, uptimeOffset atomic.Int64
 }
@@ -131,7 +133,7 @@ func (n *testNode) restart() {
 }
 
 func (n *testNode) GetReplicated() (*causal.CommitSet, error) {
-	replicated := n.GetGraph().NewSet(nil)
+	replicated := n.GetGraph().Expand(n.storedConfirmation)
 	for _, end := range n.serverLinks {
 		if end.Link.IsCompared() {
 			replicated.Unite(end.Link.CloneConfirmed())

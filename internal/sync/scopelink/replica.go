@@ -54,6 +54,7 @@ type Replica struct {
 	settings   settingsCache
 	sealer     sealer
 	staging    staging
+	rowForms   rowFormCache
 	fetchMutex sync.Mutex
 
 	// installMutex makes the base of a scoped node and its receipt appear to change together.

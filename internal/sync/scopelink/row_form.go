@@ -20,8 +20,12 @@ import (
 // The row form of a sealed copy is a state sync without history, and without the records that the download has whole. The scoped node adds
 // the download, so no row crosses its link twice.
 
-// maxCommitFormSeconds is how long the link may take for the commit form, which keeps the history.
-const maxCommitFormSeconds = 5
+const (
+	// maxCommitFormSeconds is how long the link may take for the commit form, which keeps the history.
+	maxCommitFormSeconds = 5
+	// The row form replaces the earlier copies if their commits are at most this fraction of the new ones.
+	replacedCopyDivisor = 8
+)
 
 func (p *sealPlan) exportRowForm(ctx context.Context, download *scopesync.Download) (snapshot.Exporter, error) {
 	hasWholeRecord, err := download.FindWholeRecords(ctx)
@@ -31,25 +35,34 @@ func (p *sealPlan) exportRowForm(ctx context.Context, download *scopesync.Downlo
 	return statesync.ExportView(download.GetView(), snapshot.Request{Base: p.required, OmitsCommits: true, IsRowOmitted: hasWholeRecord})
 }
 
-// prefersRowForm reports whether the commit form is slow, above a quarter of the download, and a third larger than the row form.
-func (p *sealPlan) prefersRowForm(ctx context.Context, download *scopesync.Download, bytesPerSecond float64) bool {
+// chooseForm returns a plan in the row form if the commit form of plan is slow, above a quarter of the download, and a third larger.
+func (r *Replica) chooseForm(ctx context.Context, plan *sealPlan, download *scopesync.Download, q *query, bytesPerSecond float64) (*sealPlan, error) {
+	view := download.GetView()
 	rowsBytes, _ := download.GetContent().Measure()
-	commitBytes := p.measureCommits(download.GetView(), math.MaxInt64)
+	commitBytes := measureCommits(view, plan.sentRanges, math.MaxInt64)
 	if float64(commitBytes) <= maxCommitFormSeconds*bytesPerSecond || commitBytes <= max(rowsBytes/4, maxPromptCopyBytes) {
-		return false
+		return plan, nil
 	}
-	exporter, err := p.exportRowForm(ctx, download)
-	if err != nil {
-		return false
-	}
-	defer exporter.Close()
-	for index, remainingBytes := uint64(0), commitBytes*3/4; remainingBytes > 0; index++ {
-		chunk, isLast, err := exporter.ReadChunk(ctx, index)
-		if remainingBytes -= int64(len(chunk)); err != nil || isLast {
-			return err == nil && remainingBytes > 0
+	rowPlan := new(*plan)
+	// A copy that replaces a laptop's small ones is the same for all laptops.
+	if limit := commitBytes / replacedCopyDivisor; plan.KeepsCopies && measureCommits(view, plan.keptRanges, limit) <= limit {
+		withoutCopies := *q
+		withoutCopies.Tips = nil
+		var err error
+		if rowPlan, err = r.planSeal(view, &withoutCopies); err != nil || rowPlan.PublicKey == "" {
+			return rowPlan, err
 		}
 	}
-	return false
+	chunks, err := r.rowForms.openRowForm(ctx, rowPlan, download)
+	if err != nil {
+		return nil, err
+	}
+	defer chunks.Close()
+	if isSmaller, err := scanChunks(ctx, chunks, commitBytes*3/4, func([]byte) {}); !isSmaller {
+		return plan, err
+	}
+	rowPlan.IsRowForm, rowPlan.TailRanges = true, nil
+	return rowPlan, nil
 }
 
 var errStopped = errors.New("the iteration has stopped")

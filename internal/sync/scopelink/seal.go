@@ -1,24 +1,18 @@
 package scopelink
 
 import (
-	"bytes"
 	"cmp"
 	"context"
-	"crypto/ed25519"
 	"crypto/sha256"
 	"io"
-	"slices"
-	"sync"
 
 	"filippo.io/age"
-	"github.com/cespare/xxhash/v2"
 
 	"meshdb/internal/model/causal"
 	"meshdb/internal/model/commit"
 	"meshdb/internal/storage/commitlog"
 	"meshdb/internal/storage/store"
 	"meshdb/internal/sync/bundle"
-	"meshdb/internal/sync/membership"
 	"meshdb/internal/sync/scopesync"
 	"meshdb/internal/sync/snapshot"
 )
@@ -32,65 +26,6 @@ const (
 	minReplacedCommitCount = 1024
 )
 
-// sealingKey is the age key of the copies that one process makes, while its recipients stay the same and no commit stops being replicated.
-type sealingKey struct {
-	identity   *age.X25519Identity
-	generation uint64
-	readerKeys []ed25519.PublicKey
-	// wrapKey returns the key, encrypted to each of readerKeys.
-	wrapKey func() ([]byte, error)
-}
-
-type sealer struct {
-	mutex      sync.Mutex
-	key        *sealingKey
-	replicated *causal.CommitSet // when key was last used
-}
-
-func newSealingKey(readerKeys []ed25519.PublicKey) (*sealingKey, error) {
-	identity, err := age.GenerateX25519Identity()
-	if err != nil {
-		return nil, err
-	}
-	return &sealingKey{identity, xxhash.Sum64String(identity.Recipient().String()), readerKeys, sync.OnceValues(func() ([]byte, error) {
-		recipients, err := bundle.ConvertPublicKeys(readerKeys)
-		if err != nil {
-			return nil, err
-		}
-		var envelope bytes.Buffer
-		encryptor, err := age.Encrypt(&envelope, recipients...)
-		if err != nil {
-			return nil, err
-		}
-		_, err = io.WriteString(encryptor, identity.String())
-		err = cmp.Or(err, encryptor.Close())
-		return envelope.Bytes(), err
-	})}, nil
-}
-
-// getSealingKey returns the current key, and the result of Servers.GetReplicated.
-func (r *Replica) getSealingKey() (*sealingKey, *causal.CommitSet, error) {
-	s := &r.sealer
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	roster, rosterErr := r.Members.GetRoster()
-	replicated, err := r.Servers.GetReplicated()
-	if err := cmp.Or(rosterErr, err); err != nil {
-		return nil, nil, err
-	}
-	readerKeys := roster.ListFullNodeKeys(func(reader *membership.Certificate) bool {
-		return reader.IsAdministrator || roster.Addresses[reader.Name] != "" || reader.Name == r.Members.GetIdentity().GetName()
-	})
-	isWithdrawn := s.replicated != nil && (replicated == nil || s.replicated.CountMissing(replicated) > 0) || s.replicated == nil && replicated != nil
-	if s.key == nil || isWithdrawn || !slices.EqualFunc(readerKeys, s.key.readerKeys, func(left, right ed25519.PublicKey) bool { return left.Equal(right) }) {
-		if s.key, err = newSealingKey(readerKeys); err != nil {
-			return nil, nil, err
-		}
-	}
-	s.replicated = replicated
-	return s.key, replicated, nil
-}
-
 // sealPlan is the sealed copy that makes one download complete.
 type sealPlan struct {
 	trailer
@@ -98,6 +33,8 @@ type sealPlan struct {
 	// required is the commits that are replicated or in the kept copies. sentRanges and TailRanges are the rest of the download's base.
 	required   *causal.CommitSet
 	sentRanges []causal.Range
+	// keptRanges has the commits that only the kept copies have.
+	keptRanges []causal.Range
 }
 
 func (r *Replica) planSeal(view *store.View, q *query) (*sealPlan, error) {
@@ -116,7 +53,7 @@ func (r *Replica) planSeal(view *store.View, q *query) (*sealPlan, error) {
 		neededCount := sealed.CountMissing(replicated)
 		if plan.KeepsCopies = neededCount > 0 && q.CommitCount-neededCount < max(neededCount, minReplacedCommitCount); plan.KeepsCopies {
 			plan.required.Unite(sealed)
-			plan.CommitCount = q.CommitCount
+			plan.CommitCount, plan.keptRanges = q.CommitCount, sealed.ListMissing(replicated)
 		}
 	}
 	if addedCount := base.CountMissing(plan.required); addedCount > 0 {
@@ -151,16 +88,16 @@ func (p *sealPlan) invalidates(q *query) bool {
 	return q.Generation != p.Generation || q.hasCopies() && !p.KeepsCopies || q.isSourceIsolated != p.IsSourceIsolated
 }
 
-// measureCommits returns the size of sentRanges, or a lower bound above maxBytes. Writing the copy reports an unreadable log.
-func (p *sealPlan) measureCommits(view *store.View, maxBytes int64) (byteCount int64) {
+// measureCommits returns the size of ranges, or a lower bound above maxBytes. Writing the copy reports an unreadable log.
+func measureCommits(view *store.View, ranges []causal.Range, maxBytes int64) (byteCount int64) {
 	addBytes := func(part []byte) error {
 		if byteCount += int64(len(part)); byteCount > maxBytes {
 			return errStopped
 		}
 		return nil
 	}
-	if len(p.sentRanges) > 0 {
-		_ = view.StreamSegments(p.sentRanges, func(segment *commit.Segment) error {
+	if len(ranges) > 0 {
+		_ = view.StreamSegments(ranges, func(segment *commit.Segment) error {
 			return cmp.Or(addBytes(segment.Headers), addBytes(segment.Bodies))
 		},
 			func(_ []byte, bodies commitlog.BodyParts) error { return bodies(addBytes) })
@@ -172,8 +109,8 @@ func (p *sealPlan) measureCommits(view *store.View, maxBytes int64) (byteCount i
 func (r *Replica) writeSeal(ctx context.Context, output *transferWriter, download *scopesync.Download, q *query, bytesPerSecond float64) error {
 	view := download.GetView()
 	plan, err := r.planSeal(view, q)
-	if err == nil && (!download.GetContent().HasParts() || r.canSealParts()) && plan.prefersRowForm(ctx, download, bytesPerSecond) {
-		plan.IsRowForm, plan.TailRanges = true, nil
+	if err == nil && (!download.GetContent().HasParts() || r.canSealParts()) {
+		plan, err = r.chooseForm(ctx, plan, download, q, bytesPerSecond)
 	}
 	if err == nil && plan.PublicKey != "" && q.envelopeGeneration != plan.Generation {
 		plan.Envelope, err = plan.key.wrapKey()
@@ -184,6 +121,9 @@ func (r *Replica) writeSeal(ctx context.Context, output *transferWriter, downloa
 	plan.EarlierCursors = download.ListEarlierCursors()
 	if err := output.writeTrailer(&plan.trailer); err != nil || plan.PublicKey == "" {
 		return err
+	}
+	if plan.IsSourceIsolated || plan.IsRowForm || measureCommits(view, plan.sentRanges, maxPromptCopyBytes) > maxPromptCopyBytes {
+		r.saveSealingKey(plan.key)
 	}
 	return writeSection(output.Writer, func(section io.Writer) error {
 		header := bundle.Header{IsSnapshot: plan.IsRowForm, Vector: view.SelectCommits().ListMissingTips(plan.required)}
@@ -199,9 +139,9 @@ func (r *Replica) writeSeal(ctx context.Context, output *transferWriter, downloa
 		case err != nil:
 			return err
 		case plan.IsRowForm:
-			var exporter snapshot.Exporter
-			if exporter, err = plan.exportRowForm(ctx, download); err == nil {
-				err = writer.WriteSnapshot(ctx, exporter)
+			var chunks snapshot.ChunkSource
+			if chunks, err = r.rowForms.openRowForm(ctx, plan, download); err == nil {
+				err = writer.WriteSnapshot(ctx, chunks)
 			}
 		case len(plan.sentRanges) > 0:
 			err = writer.WriteSegments(ctx, r.Snapshots, plan.sentRanges)

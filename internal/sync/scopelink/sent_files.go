@@ -74,6 +74,7 @@ func (r *Replica) RemoveInstalledTransfer(member string, digest causal.Hash) {
 
 // RemoveExpiredTransfers removes the files that have reached transferLifetime, and the parts and downloads that no request can use.
 func (r *Replica) RemoveExpiredTransfers() error {
+	r.rowForms.clear()
 	for _, name := range r.files.ListFiles(sentPrefix) {
 		if parsed, err := parseSentName(name); err != nil || parsed.selection != 0 && !r.hasSelection(parsed.member, parsed.selection) {
 			r.files.RemoveFile(name)

@@ -29,6 +29,14 @@ type Content struct {
 // HasParts reports whether the download has formatVersionWithParts.
 func (c *Content) HasParts() bool { return len(c.parts) > 1 || c.tableOrder != nil }
 
+// ListPartNames identifies the records of the content.
+func (c *Content) ListPartNames() (names []string) {
+	for _, used := range c.parts {
+		names = append(names, used.file.Name)
+	}
+	return names
+}
+
 // Retain returns the same content with its own references, which the caller closes.
 func (c *Content) Retain() *Content {
 	for _, used := range c.parts {

@@ -53,6 +53,9 @@ func (e *Exporter) Close() {
 	e.cache.removeParts(func(*sharedPart) bool { return true })
 }
 
+// WarmIndex is scoping.Indexer.WarmIndex, on a full node.
+func (e *Exporter) WarmIndex(scopeName string) { e.indexer.WarmIndex(scopeName) }
+
 // SettingSelector returns all settings of view that the scoped node may hold.
 type SettingSelector = func(view *store.View) ([]snapshot.Setting, error)
 

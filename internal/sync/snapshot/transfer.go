@@ -48,6 +48,11 @@ type Request struct {
 type Exporter interface {
 	GetID() ID
 	GetCoverage() *causal.CommitSet
+	ChunkSource
+}
+
+// ChunkSource is the part of an Exporter that reads the chunks.
+type ChunkSource interface {
 	ReadChunk(ctx context.Context, index uint64) (chunk []byte, isLast bool, err error)
 	Close()
 }
