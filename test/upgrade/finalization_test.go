@@ -126,6 +126,7 @@ func TestOldLaptopUploadsContinuouslyAfterFinalization(t *testing.T) {
 		if laptop.getStatus().Scope != nil {
 			laptop.requireFailure("upgrade meshdb on laptop", "sql", "CALL mesh_fetch_row('patients', 'id', 4)")
 		}
+		require.Positive(t, runJSON[api.UpgradeStatus](server, "upgrade", "status").OutdatedMembers[0].CommitsBehind)
 		server.waitForSyncStatus(isComplete)
 		require.NotEqual(t, peer.StateComplete, laptop.getStatus().Sync.State)
 	})

@@ -49,7 +49,7 @@ func (n *Network) ListMembers() ([]Member, error) {
 	links, contacts, reports, reached := n.findWorkingLinksLocked(true), maps.Clone(n.contacts), n.reports.listAfter(0), maps.Clone(n.reachability)
 	isCurrent := map[string]bool{}
 	for name, link := range links {
-		isCurrent[name] = !link.IsWithoutDownloads() && link.GetScopeFault() == "" && !link.IsPeerBehind()
+		isCurrent[name] = n.connections[link].obsolescence == nil && !link.IsWithoutDownloads() && link.GetScopeFault() == "" && !link.IsPeerBehind()
 	}
 	n.mutex.Unlock()
 
