@@ -38,5 +38,8 @@ The test caught it. The manifest now keeps the former name.
 | For how long? | Until a later start finds no original | If it ended with the link, a restart of the original would let the drill write. |
 | Which copies? | Only backups | A cloned disk cannot tell which of the two is the original, and both would stop. |
 
+A restored process goes on looking, since its original can return late. In the first version that let a later drill stop the restored production node. So a greeting says whether its
+sender is still restoring, and a node that has finished ignores those.
+
 A false alarm is possible: a server keeps the link of a machine that lost power until its liveness timeout. A backup that starts within that time must be restarted once.
 A drill finds no original that is down, or a laptop that is offline, and is then a restore. Only `detach` is safe in every case.

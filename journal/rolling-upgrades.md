@@ -14,13 +14,13 @@ that needs it descends from it. The constraint throughout is that the binary of 
 | In `Hello` | One more for a scoped node | Release 5 refuses trailing bytes. |
 | In a further extension of the TLS certificate | None | **Chosen.** Release 5 ignores it, and still finds its own numbers in the old extension. The machine knows the capabilities when the link is made. |
 
-The extension is JSON, about 40 bytes plus the names. Whatever changes while a process runs stays in the greeting, whose unknown fields release 5 already ignores.
+The extension is JSON, 23 bytes without capabilities. Whatever changes while a process runs stays in the greeting, whose unknown fields release 5 already ignores.
 
 ## How messages grow
 
 | Option | Verdict |
 |---|---|
-| All 41 messages in generated Protocol Buffers | Two codecs until release 5 is dropped, a generator in the build, and a tag on each field of the announcements, which are most of an idle link's bytes |
+| All 41 messages in generated Protocol Buffers | Two codecs until release 5 is dropped, a generator in the build, and a tag on each field of the announcements, which are the most frequent messages |
 | Only new message types in `protowire` | A hint for an old message needs a second message, and an order between the two |
 | Any value is its positional fields, then numbered ones in `protowire` | **Chosen.** No existing byte changes. For a peer of release 5, the sender omits what a later peer would skip, so both behave alike, and a hint needs no capability. |
 
@@ -42,7 +42,7 @@ A member without a report counts as outdated only before the finalization. Other
 | Show it only the commits that it has | Needs its summary before ours, and it would report `complete` |
 | Compare honestly, take its commits, and answer none of its requests | **Chosen.** Its state stays `syncing`. The machine needs no change: the driver drops the requests. |
 
-Release 5 records no problem for a link that the peer closes with a reason. It does show a relay fault, so a lasting link stays open with one that asks for the upgrade. Over 90 s of writes on both sides,
+Release 5 records no problem for a link that the peer closes with a reason. It does show a relay fault, so a lasting link stays open with one that asks for the upgrade. Over 89 s of writes on both sides,
 such links of a full and a scoped laptop stayed open and delivered all 80 commits. A one-shot link is closed with that text once the commits and lazy values have arrived.
 The usual `Complete` of values cannot be used: it offers our own pins, and an answer waits for commits that the peer never gets.
 
@@ -73,4 +73,4 @@ The migration to format 6 only raises the number. On 3,084,946 rows the first co
 
 - Old nodes cannot be told that they are cut off unless they reach a new one. An old server that `--force` has left behind, and its old laptops, agree among themselves.
 - An administrator that only syncs by command gets no reports, so it must sync with each server before `finalize`.
-- A refusal of formats 1 to 4 counts only on the node that dials. A server that such a release only dials stays `complete`.
+- A server of formats 1 to 4 counts as a problem only on the nodes that dial it or that it dials, because no report says which of those releases it runs.

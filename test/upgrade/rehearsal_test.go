@@ -179,6 +179,12 @@ func TestServedBackupTakesNoWritesBesideItsOriginal(t *testing.T) {
 			if original != founder {
 				founder.waitForRows("restored", "SELECT note FROM patients WHERE id = 1")
 			}
+
+			// The restored node is the original of its own backups.
+			second := drill.addCopy("second-drill", "backup")
+			require.NoError(t, second.Start(f.ctx, cluster.ServeOptions{Peers: []string{drill.SyncAddress}}))
+			second.requireFailure("the original is still running", "sql", "DELETE FROM visits")
+			drill.runSQL("DELETE FROM visits")
 		})
 	}
 }

@@ -47,7 +47,7 @@ type connection struct {
 	values          *valuesync.Link // nil until link is compared; only the reader sets it
 	isOneShot       bool
 	isPeerTemporary bool
-	peerProcessID   uint64
+	peerProcess     process
 	// hasPeerLostCommits is the HasLostCommits of the peer's greeting.
 	hasPeerLostCommits bool
 	lastReceivedAt     time.Duration // since Network.startedAt
@@ -103,6 +103,7 @@ func (n *Network) accept(socket net.Conn) error {
 	}
 	opened, err := transport.OpenChannel(n.lifetime, n.tlsConfig, socket, tls.Server, &n.byteTotals)
 	if err != nil {
+		n.recordInboundRefusal(opened, err)
 		return err
 	}
 	if opened.Peer.GetStage() == membership.StageAccepted {
@@ -134,7 +135,7 @@ func (n *Network) startConnection(c *connection) (*connection, error) {
 	sent := greeting{UnixMillis: n.getWallTime().UnixMilli(), IsOneShot: c.isOneShot, Uptime: n.store.ReadUptime(), Version: n.describeRelease()}
 	sent.Site, sent.WaitsForHistory, c.greetedAtMillis = n.describeSite(c), c.waitsForHistory, sent.UnixMillis
 	c.sentRelayStatus.FallbackMillis = uint64(sent.Site.FallbackMillis)
-	sent.ValueGeneration = n.values.GetGeneration()
+	sent.ValueGeneration, sent.IsRestoring = n.values.GetGeneration(), n.loadRestoreRecord().IsPending
 	n.mutex.Lock()
 	sent.HasLostCommits, sent.ConnectedProcesses = n.hasLostCommitsLocked(), n.listProcessesLocked(c)
 	sent.IsTemporary, sent.RelayFault, c.sentRelayStatus.Fault = n.isTemporary, n.relayFault, n.relayFault
@@ -211,7 +212,7 @@ func (n *Network) readMessages(c *connection) error {
 	n.step(func(time.Duration) {
 		c.isOneShot, c.peerRelayStatus.Fault = c.isOneShot || received.IsOneShot, received.RelayFault
 		n.recordSiteLocked(c, received)
-		c.hasPeerLostCommits, c.peerProcessID = received.HasLostCommits, received.Uptime.ProcessID
+		c.hasPeerLostCommits, c.peerProcess = received.HasLostCommits, received.getProcess()
 		if c.isPeerTemporary = received.IsTemporary; c.isPeerTemporary || c.member == n.identity.GetName() {
 			c.link.SetPeerProvisional()
 		}

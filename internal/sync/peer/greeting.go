@@ -21,8 +21,10 @@ type greeting struct {
 	ValueGeneration uint64 `json:"value_generation,omitempty"`
 	// IsTemporary is that of Options.
 	IsTemporary bool `json:"temporary,omitempty"`
-	// ConnectedProcesses has the Uptime.ProcessID of each process with the receiver's key to which the sender has another working link.
-	ConnectedProcesses []uint64 `json:"connected_processes,omitempty"`
+	// IsRestoring is set by a served backup until it has recovered without meeting its original.
+	IsRestoring bool `json:"restoring,omitempty"`
+	// ConnectedProcesses has each process with the receiver's key to which the sender has another working link.
+	ConnectedProcesses []process `json:"connected_processes,omitempty"`
 	// RelayFault is the Fault of the link's first replication.RelayStatus, so that the dialler keeps its substitute.
 	RelayFault string `json:"relay_fault,omitempty"`
 }

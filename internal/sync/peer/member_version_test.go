@@ -38,3 +38,21 @@ func TestNextReleaseSyncsWithThisOne(t *testing.T) {
 	laptop.syncWith(server)
 	requireConverged(server, laptop)
 }
+
+func TestRefusedInboundServerIsAProblem(t *testing.T) {
+	t.Parallel()
+	server := createFounder(t, "server")
+	other := server.addMember("other")
+	other.stop()
+	_, err := server.network.members.CommitSettings(t.Context(), "root", "", membership.DescribeAddress("other", other.address))
+	require.NoError(t, err)
+	server.start(Options{})
+	earlier := transport.Versions{Oldest: commit.OldestClusterVersion - 1, Latest: commit.OldestClusterVersion - 1}
+	config, err := transport.NewTLSConfigWithVersions(other.network.identity.GetPrivateKey(), other.network.identity.GetChain(), earlier)
+	require.NoError(t, err)
+	_, err = transport.DialChannel(t.Context(), config, server.address, new(transport.ByteCounts))
+	require.ErrorIs(t, err, replication.ErrVersionMismatch)
+	server.waitForLog("upgrade meshdb on other")
+	problem := server.network.GetSyncStatus().Problem
+	require.Equal(t, []string{ProblemUpgradePeer, "other"}, []string{problem.Code, problem.Member})
+}

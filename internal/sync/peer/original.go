@@ -27,6 +27,14 @@ type restoreRecord struct {
 	Evidence string `json:"evidence,omitempty"`
 }
 
+// process is the Uptime.ProcessID and IsRestoring of a greeting.
+type process struct {
+	ID          uint64 `json:"id"`
+	IsRestoring bool   `json:"restoring,omitempty"`
+}
+
+func (g *greeting) getProcess() process { return process{g.Uptime.ProcessID, g.IsRestoring} }
+
 // RecordBackup makes the next Start with a listener look for the original of target.
 func RecordBackup(target *store.Store) error {
 	return localstate.Save(target, restoreKey, restoreRecord{IsPending: true})
@@ -47,9 +55,15 @@ func (n *Network) loadRestoreRefusal() error {
 	return err
 }
 
+// loadRestoreRecord returns the zero record if it is unreadable, which Start reports.
+func (n *Network) loadRestoreRecord() (record restoreRecord) {
+	_ = localstate.Load(n.store, restoreKey, &record)
+	return record
+}
+
 func (n *Network) isLookingForOriginal() bool {
-	var record restoreRecord
-	return n.listener != nil && localstate.Load(n.store, restoreKey, &record) == nil && (record.IsPending || record.ProcessID == n.store.ReadUptime().ProcessID)
+	record := n.loadRestoreRecord()
+	return n.listener != nil && (record.IsPending || record.ProcessID == n.store.ReadUptime().ProcessID)
 }
 
 // recordOtherProcess takes the evidence that another process runs with this node's key.
@@ -93,22 +107,25 @@ func (n *Network) hasOwnKey(c *transport.Channel) bool {
 }
 
 // listProcessesLocked returns the greeting's ConnectedProcesses for the peer of c.
-func (n *Network) listProcessesLocked(c *connection) (processIDs []uint64) {
+func (n *Network) listProcessesLocked(c *connection) (processes []process) {
 	for link, other := range n.connections {
-		if other.member == c.member && other.peerProcessID != 0 && !other.isPeerTemporary && link.IsResponsive() &&
-			bytes.Equal(other.Peer.GetLeaf().NodeKey, c.Peer.GetLeaf().NodeKey) && !slices.Contains(processIDs, other.peerProcessID) {
-			processIDs = append(processIDs, other.peerProcessID)
+		if other.member == c.member && other.peerProcess.ID != 0 && !other.isPeerTemporary && link.IsResponsive() &&
+			bytes.Equal(other.Peer.GetLeaf().NodeKey, c.Peer.GetLeaf().NodeKey) && !slices.Contains(processes, other.peerProcess) {
+			processes = append(processes, other.peerProcess)
 		}
 	}
-	return processIDs
+	return processes
 }
 
 // checkGreetingForOriginal precedes the messages of c, which can end the recovery.
 func (n *Network) checkGreetingForOriginal(c *connection, received greeting) {
-	ownID := n.store.ReadUptime().ProcessID
-	if n.hasOwnKey(c.Channel) && !received.IsTemporary {
+	// Once this node has recovered, it is itself the original of each backup that is still restoring.
+	canBeOriginal := func(other process) bool {
+		return other.ID != n.store.ReadUptime().ProcessID && (!other.IsRestoring || n.loadRestoreRecord().IsPending)
+	}
+	if n.hasOwnKey(c.Channel) && !received.IsTemporary && canBeOriginal(received.getProcess()) {
 		n.recordOtherProcess("it is the peer at " + c.address)
-	} else if slices.ContainsFunc(received.ConnectedProcesses, func(id uint64) bool { return id != ownID }) {
+	} else if slices.ContainsFunc(received.ConnectedProcesses, canBeOriginal) {
 		n.recordOtherProcess("it is connected to " + c.member)
 	}
 }

@@ -227,10 +227,8 @@ func (n *Network) recordProblem(member string, cause error) {
 	switch {
 	case isPeerOutdated:
 		problem.Code = ProblemUpgradePeer
-	case isMismatch && mismatch.IsLocalOlder():
-		problem.Code, problem.Member = ProblemUpgradeThisNode, mismatch.PeerName
 	case isMismatch:
-		problem.Code, problem.Member = ProblemUpgradePeer, mismatch.PeerName
+		problem = describeMismatch(mismatch)
 	case isRevocation(cause):
 		problem.Code = ProblemRevoked
 	case errors.Is(cause, replication.ErrClosedByPeer) && strings.Contains(problem.Message, disk.ErrFull.Error()):

@@ -1,11 +1,13 @@
 package peer
 
 import (
+	"errors"
 	"maps"
 	"slices"
 	"time"
 
 	"meshdb/internal/model/commit"
+	"meshdb/internal/sync/transport"
 )
 
 // A node is not in sync while it knows of a server with which it cannot sync because of versions, however its other links do.
@@ -15,7 +17,7 @@ const refusalLifetime = 4 * maxRedialDelay
 
 // versionTracker is the part of a Network that finds such servers. Times are since Network.startedAt.
 type versionTracker struct {
-	// refusals has the last transport.VersionError of each server that this node has dialled.
+	// refusals has the last transport.VersionError of each server.
 	refusals map[string]versionRefusal
 	// reportedProblem is the result of findReportedProblemLocked until reportsExpireAt.
 	reportedProblem *SyncProblem
@@ -38,6 +40,25 @@ func (n *Network) recordRefusalLocked(problem *SyncProblem) {
 	if n.isServerLocked(problem.Member) {
 		n.refusals[problem.Member] = versionRefusal{problem, time.Since(n.startedAt) + refusalLifetime}
 	}
+}
+
+// recordInboundRefusal takes the result of a failed transport.OpenChannel. Only a member can cause a problem.
+func (n *Network) recordInboundRefusal(opened *transport.Channel, cause error) {
+	mismatch, isMismatch := errors.AsType[*transport.VersionError](cause)
+	if !isMismatch {
+		return
+	} else if _, err := n.members.Authorize(opened.Peer); err == nil {
+		n.mutex.Lock()
+		defer n.mutex.Unlock()
+		n.recordRefusalLocked(describeMismatch(mismatch))
+	}
+}
+
+func describeMismatch(mismatch *transport.VersionError) *SyncProblem {
+	if mismatch.IsLocalOlder() {
+		return &SyncProblem{Code: ProblemUpgradeThisNode, Member: mismatch.PeerName, Message: mismatch.Error()}
+	}
+	return &SyncProblem{Code: ProblemUpgradePeer, Member: mismatch.PeerName, Message: mismatch.Error()}
 }
 
 // findVersionProblemLocked returns nil unless this node knows of such a server.
