@@ -33,6 +33,7 @@ type PebbleCursor struct {
 	// UsesRowCache makes Lookup faster for recently used rows, and slower for others.
 	UsesRowCache bool
 	cachedRow    []byte
+	charge       lookupCharge
 	Reader       pebble.Reader
 	Target       Space
 	Keys         KeyRange // optional bounds within the space
@@ -113,6 +114,7 @@ func (c *PebbleCursor) SeekExactly(key []byte) bool {
 
 func (c *PebbleCursor) Lookup(key []byte) []byte {
 	if value, isKnown := lookupResidentRow(c.Reader, c.Target, key); isKnown {
+		c.charge.lookupCount--
 		return value
 	}
 	if !c.UsesRowCache {
@@ -142,6 +144,10 @@ func (c *PebbleCursor) lookupStored(key []byte) []byte {
 }
 
 func (c *PebbleCursor) Close() error {
+	if charge := &c.charge; charge.resident != nil && charge.lookupCount > 0 {
+		charge.resident.addLookupCost(c.Target.ID, int64(charge.lookupCount*charge.cost), charge.rowCount)
+		charge.lookupCount = 0
+	}
 	if c.Iterator != nil {
 		c.Err = errors.Join(c.Err, c.Iterator.Close())
 		c.Iterator = nil

@@ -26,6 +26,7 @@ func (c *lookupCursor) Seek(key []byte) bool {
 
 func (c *lookupCursor) Lookup(key []byte) []byte {
 	if value, isKnown := lookupResidentRow(c.Reader, c.Target, key); isKnown {
+		c.charge.lookupCount--
 		return value
 	}
 	order, isReached := 1, false

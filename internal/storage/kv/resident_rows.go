@@ -64,15 +64,22 @@ func (r *residentRows) getTables() map[uint64]*residentTable {
 
 // lookupResidentRow returns the immutable value of a key of reader, or nil for an absent row.
 func lookupResidentRow(reader pebble.Reader, target Space, key []byte) (value []byte, isKnown bool) {
-	if checked, isChecked := reader.(*checkedSnapshot); isChecked && target.Kind == KindRow {
-		if table := checked.database.resident.getTables()[target.ID]; table != nil {
-			if value, isKnown = table.lookupRow(checked.number, key); isKnown {
-				return value, true
-			}
-		}
-		return checked.database.lookups.lookupRow(checked.version, target, key)
+	checked, isChecked := reader.(*checkedSnapshot)
+	if !isChecked || target.Kind != KindRow {
+		return nil, false
+	} else if value, isKnown = checked.database.lookups.lookupRow(checked.version, target, key); isKnown {
+		return value, true
+	} else if table := checked.database.resident.getTables()[target.ID]; table != nil {
+		return table.lookupRow(checked.number, key)
 	}
 	return nil, false
+}
+
+// lookupCharge is the argument of addLookupCost for one cursor.
+type lookupCharge struct {
+	resident          *residentRows
+	lookupCount, cost int
+	rowCount          int64
 }
 
 // addLookupCost requests the load of a table with rowCount rows, if that pays and fits.

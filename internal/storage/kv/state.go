@@ -98,7 +98,7 @@ func (s State) NewLookupCursor(target Space, lookupCount int, keyCount int64) Cu
 }
 
 // NewPartialLookupCursor is NewLookupCursor for one of several cursors that share lookupCount. Only chargedCount, its own lookups, count towards
-// making the table resident.
+// making the table resident, as far as they reach Pebble.
 func (s State) NewPartialLookupCursor(target Space, chargedCount, lookupCount int, keyCount int64) Cursor {
 	checked, isChecked := s.Snapshot.(*checkedSnapshot)
 	blockBytes := laptopBlockBytes
@@ -106,17 +106,16 @@ func (s State) NewPartialLookupCursor(target Space, chargedCount, lookupCount in
 		blockBytes = checked.database.Options.getBlockBytes()
 	}
 	isSparse := lookupCount > 0 && int64(lookupCount)*int64(blockBytes/sparseDistanceDivisor) <= keyCount
+	stored := PebbleCursor{Reader: s.Snapshot, Target: target}
 	if isChecked && target.Kind == KindRow {
-		cost := denseLookupCost
-		if isSparse {
-			cost = sparseLookupCost
-		}
-		checked.database.resident.addLookupCost(target.ID, int64(chargedCount*cost), keyCount)
+		stored.charge = lookupCharge{&checked.database.resident, chargedCount, denseLookupCost, keyCount}
 	}
-	if isSparse {
-		return s.addPendingWrites(target, &PebbleCursor{Reader: s.Snapshot, Target: target, UsesFilters: true, UsesRowCache: lookupCount <= maxCachedLookupCount})
+	if !isSparse {
+		return s.addPendingWrites(target, &lookupCursor{PebbleCursor: stored})
 	}
-	return s.addPendingWrites(target, &lookupCursor{PebbleCursor: PebbleCursor{Reader: s.Snapshot, Target: target}})
+	sparse := new(stored)
+	sparse.UsesFilters, sparse.UsesRowCache, sparse.charge.cost = true, lookupCount <= maxCachedLookupCount, sparseLookupCost
+	return s.addPendingWrites(target, sparse)
 }
 
 func (s State) addPendingWrites(target Space, result Cursor) Cursor {

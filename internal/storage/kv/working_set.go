@@ -191,18 +191,27 @@ func (w *workingSet) recordWrite(version uint64, target Space, key, value []byte
 	}
 }
 
-// invalidateRows makes the rows unknown that a write of version has changed, unless their slots are newer.
-func (w *workingSet) invalidateRows(version uint64, hashes []uint64) {
-	for _, hash := range hashes {
-		shard := w.getShard(hash)
+// invalidateRows makes the rows unknown that a write of version has changed, unless their slots are newer. It takes one shard at a time, whose
+// slots then stay in the processor's cache.
+func (w *workingSet) invalidateRows(version uint64, hashLists [][]uint64) {
+	var byShard [workingSetShardCount][]uint64
+	for _, hashes := range hashLists {
+		for _, hash := range hashes {
+			byShard[hash%workingSetShardCount] = append(byShard[hash%workingSetShardCount], hash)
+		}
+	}
+	for index, hashes := range byShard {
+		shard, changeCount := &w.shards[index], int64(0)
 		shard.mutex.Lock()
-		if slot, isFound := w.findWrittenSlotLocked(shard, version, hash); isFound && slot.version < version {
-			slot = w.clearSlotLocked(shard, slot)
-			slot.version = version
-			shard.slots[hash] = slot
-			w.changeCount.Add(1)
+		for _, hash := range hashes {
+			if slot, isFound := w.findWrittenSlotLocked(shard, version, hash); isFound && slot.version < version {
+				slot = w.clearSlotLocked(shard, slot)
+				slot.version = version
+				shard.slots[hash], changeCount = slot, changeCount+1
+			}
 		}
 		shard.mutex.Unlock()
+		w.changeCount.Add(changeCount)
 	}
 }
 

@@ -209,9 +209,7 @@ func (c *lookupCaches) recordIngestion(version uint64, paths []string) {
 		c.background.Go(func() {
 			defer c.requestMaintenance()
 			defer c.rows.pendingCount.Add(-1)
-			for _, hashes := range rowHashes {
-				c.rows.invalidateRows(version, hashes)
-			}
+			c.rows.invalidateRows(version, rowHashes)
 		})
 	}
 }
