@@ -22,20 +22,29 @@ const serverCacheMiB = "2048"
 // scopeIndexDelay exceeds the time after which a started server checks its scope indexes, which a server in use has long done.
 const scopeIndexDelay = 1500 * time.Millisecond
 
-// waitPollInterval is the resolution of Result.WaitSeconds.
-const waitPollInterval = 20 * time.Millisecond
+const (
+	// waitPollInterval is the resolution of Result.WaitSeconds.
+	waitPollInterval = 20 * time.Millisecond
+	waitPollerCount  = 4
+)
 
 // errWaitEnded cancels the syncs of a run with Options.EndsAfterWait.
 var errWaitEnded = errors.New("the wait has ended")
 
-// waitUntilIdle waits for the work that follows the start of node.
+// waitUntilIdle waits for the work that follows the start of node. A server of scoped laptops is then restarted: its first start with a fixture
+// can build indexes and lookup caches, which a server in use has on its disk, and would leave its caches warmer than a start does.
 func (f *Fixture) waitUntilIdle(ctx context.Context, node *cluster.Node) error {
-	if f.Specification.HasScopedLaptops && node.Name == serverName {
-		if err := concurrent.Sleep(ctx, scopeIndexDelay); err != nil {
-			return err
-		}
+	waitForStart := func() error {
+		return errors.Join(concurrent.Sleep(ctx, scopeIndexDelay), measure.WaitUntilIdle(ctx, node.GetProcessID()))
 	}
-	return measure.WaitUntilIdle(ctx, node.GetProcessID())
+	if !f.Specification.HasScopedLaptops || node.Name != serverName && node.Name != linkedServerName {
+		return measure.WaitUntilIdle(ctx, node.GetProcessID())
+	} else if err := waitForStart(); err != nil {
+		return err
+	} else if err := node.Restart(ctx); err != nil {
+		return err
+	}
+	return waitForStart()
 }
 
 // joinScopedLaptops defines the workload's scope on server, and enrols laptops in it.
@@ -100,13 +109,14 @@ func (r *run) readLastCommitIDs(ctx context.Context) (ids []string, _ error) {
 // measureWait polls until each scoped laptop and the surviving server durably show what the other held at start: the laptop has installed a download
 // since then, its commits are confirmed, and the server lists the last of them. A sync continues with a download that includes those commits.
 func (r *run) measureWait(ctx context.Context, start time.Time) error {
-	server, err := client.Open(r.listSurvivingServers()[0].GetSQLConfig(client.DatabaseName), 1) // the edits can occupy the whole pool of databases
+	server, err := client.Open(r.listSurvivingServers()[0].GetSQLConfig(client.DatabaseName), waitPollerCount) // the edits can occupy the whole pool of databases
 	if err != nil {
 		return err
 	}
 	defer server.Close()
-	for index, laptop := range r.laptops {
-		err := cluster.PollUntil(ctx, waitPollInterval, func() error {
+	waitForLaptop := func(index int) error {
+		laptop := r.laptops[index]
+		return cluster.PollUntil(ctx, waitPollInterval, func() error {
 			status, err := laptop.GetClient().GetStatus(ctx)
 			if err != nil {
 				return err
@@ -115,9 +125,10 @@ func (r *run) measureWait(ctx context.Context, start time.Time) error {
 			}
 			return r.findLastCommit(ctx, server, index)
 		})
-		if err != nil {
-			return err
-		}
+	}
+	// The laptops finish together. Polling all from the start would load them, and one after another would add their round trips to the wait.
+	if err := errors.Join(waitForLaptop(0), concurrent.RunOnWorkers(ctx, waitPollerCount, len(r.laptops), waitForLaptop)); err != nil {
+		return err
 	}
 	if r.result.WaitSeconds = time.Since(start).Seconds(); r.EndsAfterWait {
 		return errWaitEnded
