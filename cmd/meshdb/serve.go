@@ -14,6 +14,7 @@ import (
 	"meshdb/internal/app/node"
 	"meshdb/internal/app/server"
 	"meshdb/internal/app/service"
+	"meshdb/internal/base/concurrent"
 	"meshdb/internal/base/memory"
 )
 
@@ -87,6 +88,7 @@ func runServe(ctx context.Context, command *cobra.Command, options *serveFlags, 
 			}
 		}
 		memory.ConfigureServer(options.Node.CacheBytes)
+		concurrent.DoubleProcessors()
 	}
 	options.Node.Logger = newLogger(log, options.logLevel, options.logsJSON)
 	ctx, cancel := context.WithCancel(ctx)

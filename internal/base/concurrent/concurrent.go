@@ -4,7 +4,6 @@ package concurrent
 
 import (
 	"context"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -73,7 +72,7 @@ func (q *taskQueue) runTask() {
 
 // RunOnAllCores is RunOnWorkers with a worker for each usable core.
 func RunOnAllCores(ctx context.Context, taskCount int, task func(index int) error) error {
-	return RunOnWorkers(ctx, runtime.GOMAXPROCS(0), taskCount, task)
+	return RunOnWorkers(ctx, CountCores(), taskCount, task)
 }
 
 // Sleep waits for duration or until ctx ends. It returns the cause if ctx has ended.

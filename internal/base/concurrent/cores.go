@@ -42,10 +42,17 @@ func newCoreLimiter(coreCount int) *coreLimiter {
 	return &coreLimiter{coreCount: coreCount, transferSlots: make(chan struct{}, max(1, coreCount/coresPerTransferSlot))}
 }
 
-// AddSpareProcessor raises GOMAXPROCS by one until remove is called, if a core is reserved. The garbage
+// CountCores returns the number of usable cores. GOMAXPROCS can be higher.
+func CountCores() int { return cores.coreCount }
+
+// DoubleProcessors sets GOMAXPROCS to twice the cores, for a server. A request then finds a processor although uncounted work, like that of links
+// and of the garbage collector, fills the reserved core, and the kernel runs the thread that has slept.
+func DoubleProcessors() { runtime.GOMAXPROCS(2 * CountCores()) }
+
+// AddSpareProcessor raises GOMAXPROCS by one until remove is called, if a core is reserved and DoubleProcessors was not called. The garbage
 // collector, which a large merge keeps busy, otherwise takes the processor that ReserveCore leaves free.
 func AddSpareProcessor() (remove func()) {
-	if !IsCoreReserved() {
+	if !IsCoreReserved() || runtime.GOMAXPROCS(0) >= 2*CountCores() {
 		return func() {}
 	}
 	addProcessors := func(delta int) {

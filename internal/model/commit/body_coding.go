@@ -6,7 +6,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"runtime"
 	"slices"
 
 	"meshdb/internal/base/concurrent"
@@ -200,5 +199,5 @@ func DecodeBodies(bodies []byte, operationCount, byteCount int) ([]byte, error) 
 	if err != nil {
 		return nil, err
 	}
-	return decodeChunks(chunks, byteCount, runtime.GOMAXPROCS(0))
+	return decodeChunks(chunks, byteCount, concurrent.CountCores())
 }

@@ -5,10 +5,10 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"runtime"
 	"slices"
 	"unsafe"
 
+	"meshdb/internal/base/concurrent"
 	"meshdb/internal/base/wire"
 	"meshdb/internal/model/causal"
 	"meshdb/internal/model/commit/entropy"
@@ -158,7 +158,7 @@ func DecodeHeaders(headers []byte) ([]Header, error) {
 
 // Decode returns the sealed commits of s. It fails unless every operation is well formed and the
 // recomputed hash chains match the digest. The result does not alias s.
-func (s *Segment) Decode() ([]Commit, error) { return s.decodeOnWorkers(runtime.GOMAXPROCS(0)) }
+func (s *Segment) Decode() ([]Commit, error) { return s.decodeOnWorkers(concurrent.CountCores()) }
 
 func (s *Segment) decodeOnWorkers(workerCount int) ([]Commit, error) {
 	commits, err := s.decodeCommits(workerCount)

@@ -6,13 +6,13 @@ import (
 	"crypto/rand"
 	"io"
 	"log/slog"
-	"runtime"
 	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"meshdb/internal/base/atomicfile"
+	"meshdb/internal/base/concurrent"
 	"meshdb/internal/model/causal"
 	"meshdb/internal/model/commit"
 	"meshdb/internal/storage/kv"
@@ -104,7 +104,7 @@ func (o Options) withDefaults() Options {
 	o.commitRefusal = cmp.Or(o.commitRefusal, new(atomic.Pointer[error]))
 	o.Logger = cmp.Or(o.Logger, slog.Default())
 	o.CacheBytes = cmp.Or(o.CacheBytes, kv.DefaultCacheBytes)
-	o.WorkerCount = cmp.Or(o.WorkerCount, min(runtime.GOMAXPROCS(0), maxWorkerCount))
+	o.WorkerCount = cmp.Or(o.WorkerCount, min(concurrent.CountCores(), maxWorkerCount))
 	o.MaxBatchEntryCount = cmp.Or(o.MaxBatchEntryCount, maxBatchEntryCount)
 	o.MaxGroupedRowCount = cmp.Or(o.MaxGroupedRowCount, maxGroupedRowCount)
 	o.MinDeferredWeight = cmp.Or(o.MinDeferredWeight, minDeferredWeight)

@@ -7,12 +7,12 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"runtime"
 	"slices"
 	"sync"
 
 	"golang.org/x/sync/semaphore"
 
+	"meshdb/internal/base/concurrent"
 	"meshdb/internal/model/causal"
 	"meshdb/internal/model/commit"
 	"meshdb/internal/model/schema"
@@ -32,7 +32,7 @@ const (
 )
 
 // frameEncoderSlots bounds the frames that all exporters together are reading or encoding. Each takes about 30 MB.
-var frameEncoderSlots = semaphore.NewWeighted(int64(min(runtime.GOMAXPROCS(0), maxFrameEncoderCount)))
+var frameEncoderSlots = semaphore.NewWeighted(int64(min(concurrent.CountCores(), maxFrameEncoderCount)))
 
 // NeedsStateSync reports whether a peer that holds the commits in peer needs a snapshot: it is empty, or
 // it lacks a commit that this node has pruned or has yet to receive.
