@@ -95,7 +95,16 @@ A rule for store 51322 was [undone](format-3-refresh-loses-deletion-of-parent.md
 Of 200 further stores from seed 71,000, one fails with and without that rule: 71105 shows a child under a parent that nobody gave it. It is not traced.
 
 The last survey, on f256dddd, had 3,000 new stores of each format from seed 61,000,000. None of format 4 failed. Of format 3, nine gained a `foreign_key` conflict at the upgrade, and five fail silently:
-61000867, 61000907 and 61001265 undo a deletion, and 61002572 and 61002607 lack a child or its reference after `restore`. They fail on f602bef9 too. They are shrunk but not traced, so their cause can be another.
+61000867, 61000907 and 61001265 undo a deletion, and 61002572 and 61002607 lack a child or its reference after `restore`. They fail on f602bef9 too. They are shrunk but not traced in the code. Read from their steps, each has a move of format 3:
+
+| Store | Reading |
+|---|---|
+| 61000867 | Format 3 merged and reverted a branch's move of a row that the node had moved too. The branch then deletes its copy, which is related to none of the node's rows. |
+| 61000907 | A branch's `REPLACE` meets a key swap of format 3, and a node that was restored from a backup merges it. The replaced row stays under its other key. |
+| 61001265 | A move of format 3 is deleted, reverted and restored on one node, while another deletes the row under both keys by a resolution. The loss shows in a sync. |
+| 61002572, 61002607 | `restore` returns the original of a moved parent, without a child that was deleted with its copy. |
+
+None has a fix. Each would need another exception in the frozen reader or beside it, and the rules above show that each round of those left about as many failures in new stores.
 
 In these a conflict is open, or holds the values:
 

@@ -58,47 +58,85 @@ func (p *Plan) rankKeyClaims(ctx context.Context) error {
 		return cmp.Or(compareKeys(left, right), merge.CompareKeyRanks(left.getRow().source, right.getRow().source),
 			bytes.Compare(left.record.Key, right.record.Key), cmp.Compare(left.generation, right.generation))
 	})
-	holders := make([]*keyHolder, len(claims))
+	ranked := make([]rankedClaim, len(claims))
 	err := concurrent.RunOnAllCores(ctx, (len(claims)+chunkRowCount-1)/chunkRowCount, func(chunk int) (err error) {
 		rows := p.view.NewRowReaders()
 		defer rows.Close()
 		for index := chunk * chunkRowCount; index < min(len(claims), (chunk+1)*chunkRowCount) && err == nil; index++ {
-			holders[index], err = p.findHolder(rows, claims[index].getRow())
+			ranked[index], err = p.describeClaim(rows, claims[index].getRow())
 		}
 		return err
 	})
-	for index := len(claims) - 1; index >= 0 && err == nil; index-- {
-		holder, isFirst := holders[index], index == 0 || compareKeys(claims[index-1], claims[index]) != 0
-		if !isFirst || holder != nil && !holder.yields {
-			err = p.constrainRow(claims[index], func(constraint *merge.RowConstraint) { constraint.YieldsKey = true })
+	for end := len(claims); end > 0 && err == nil; {
+		start := end - 1
+		for start > 0 && compareKeys(claims[start-1], claims[start]) == 0 {
+			start--
 		}
-		// A new derived claim outranks any but a direct one, and a new pending claim an older pending one.
-		if err == nil && isFirst && holder != nil && (holder.yields && holder.priority == commit.Direct || !holder.yields && holder.priority == commit.Pending) {
-			err = p.constrainRow(p.addRow(claims[index].record.table, holder.id), func(constraint *merge.RowConstraint) {
-				constraint.YieldsKey, constraint.DefendsKey = holder.yields, !holder.yields
-			})
-		}
+		err, end = p.constrainClaims(ranked[start:end]), start
 	}
 	return err
 }
 
-// findHolder returns nil if the key of claimant has no keyHolder.
-func (p *Plan) findHolder(rows *store.RowReaders, claimant *plannedRow) (*keyHolder, error) {
+// rankedClaim is a claim of a key, with the key's keyHolder or nil.
+type rankedClaim struct {
+	rowHandle
+	holder *keyHolder
+	// isShown is true if the key shows the row before the change, and isNew if the row has another key then, or is not live.
+	isShown, isNew bool
+}
+
+// constrainClaims takes the claims of one key, in the author's order. If one is the shown row's, the new ones come last, whatever that order.
+func (p *Plan) constrainClaims(claims []rankedClaim) (err error) {
+	isNew := func(claim rankedClaim) bool { return claim.isNew }
+	isContested := slices.ContainsFunc(claims, func(claim rankedClaim) bool { return claim.isShown }) && slices.ContainsFunc(claims, isNew)
+	if isContested {
+		index := slices.IndexFunc(claims, func(claim rankedClaim) bool { return !claim.isNew })
+		claims[0], claims[index] = claims[index], claims[0]
+	}
+	first, holder := claims[0], claims[0].holder
+	for index := len(claims) - 1; index >= 0 && err == nil; index-- {
+		if index > 0 || holder != nil && !holder.yields {
+			err = p.constrainRow(claims[index].rowHandle, func(constraint *merge.RowConstraint) { constraint.YieldsKey = true })
+		} else if isContested { // the change can have made its claim pending, like those that yield
+			err = p.constrainRow(first.rowHandle, func(constraint *merge.RowConstraint) { constraint.DefendsKey = true })
+		}
+	}
+	// A new derived claim outranks any but a direct one, and a new pending claim an older pending one.
+	if err == nil && holder != nil && (holder.yields && holder.priority == commit.Direct || !holder.yields && holder.priority == commit.Pending) {
+		err = p.constrainRow(p.addRow(first.record.table, holder.id), func(constraint *merge.RowConstraint) {
+			constraint.YieldsKey, constraint.DefendsKey = holder.yields, !holder.yields
+		})
+	}
+	return err
+}
+
+func (p *Plan) describeClaim(rows *store.RowReaders, claimant *plannedRow) (rankedClaim, error) {
+	claim := rankedClaim{rowHandle: claimant.rowHandle, isNew: !claimant.keepsKey()}
+	ids, err := rows.ListKeyHolders(claimant.record.table.ID, claimant.key)
+	if len(ids) == 0 {
+		return claim, err
+	}
+	claim.isShown = p.findRow(claimant.record.table.ID, ids[0]) == claimant
+	claim.holder, err = p.findHolder(rows, claimant, ids, claim.isShown)
+	return claim, err
+}
+
+// findHolder returns nil if the key of claimant has no keyHolder among ids, the rows that have it before the change.
+func (p *Plan) findHolder(rows *store.RowReaders, claimant *plannedRow, ids []merge.RowID, isShown bool) (*keyHolder, error) {
 	table := claimant.record.table.ID
-	ids, err := rows.ListKeyHolders(table, claimant.key)
 	index := slices.IndexFunc(ids, func(id merge.RowID) bool {
 		planned := p.findRow(table, id)
 		return planned == nil || planned.source == nil && bytes.Equal(planned.key, claimant.key)
 	})
 	if index < 0 {
-		return nil, err
+		return nil, nil
 	}
 	stored, err := rows.GetRow(table, []byte(ids[index].Key))
 	if err != nil {
 		return nil, err
 	}
 	rank := stored.SelectRow(ids[index].Generation).GetKeyRank()
-	holder := &keyHolder{id: ids[index], priority: rank.Priority, yields: p.findRow(table, ids[0]) == claimant}
+	holder := &keyHolder{id: ids[index], priority: rank.Priority, yields: isShown}
 	isSeen, err := p.set.PrecedesOperation(rank.Stamp, claimant.record.Operations[len(claimant.record.Operations)-1].Header)
 	// The change's author had deleted or moved a holder that the plan changes, or that an earlier merge has kept.
 	if isSeen && p.findRow(table, holder.id) == nil && (p.set.Kind == commit.KindRevert || claimant.keepsKey()) {

@@ -41,6 +41,7 @@ func (p *Planner) MergeBranch(change *BranchChange) {
 			return !isDecided && hasOrigin(earlier, deletion.GetOrigin())
 		})
 		p.mergeRow(&row)
+		p.keepKeyOfUnseenInsert()
 		p.markMergedArrivals(change.State)
 		p.alignGroupWrites()
 	}

@@ -25,6 +25,26 @@ func (p *Planner) demoteImpliedVersion(column *schema.Column) {
 	}
 }
 
+// keepKeyOfUnseenInsert follows a merge into a shown row that had its birth key. Any key version replaces that key, so if the branch has moved
+// the row without having seen one of its inserts, that insert's key is written above the branch's.
+func (p *Planner) keepKeyOfUnseenInsert() {
+	if !p.before.IsShown() || !p.row.IsShown() || p.before.HasKeyVersion() || slices.Equal(p.row.GetKey(p.birthKey), p.birthKey) {
+		return
+	}
+	written := slices.Clone(p.row.GetRegister(commit.KeyColumn))
+	for _, implied := range p.row.ListKeyVersions(p.table)[len(written):] {
+		if !implied.isDrafted() {
+			p.supersedeRegister(commit.KeyColumn)
+			p.getOutcome().KeyClaim = implied
+			p.rewrite(implied, commit.Derived)
+			for _, version := range written {
+				p.rewrite(version, commit.Pending)
+			}
+			return
+		}
+	}
+}
+
 // restoreImpliedVersions follows the restore of the row that target removed. Where that row showed the Fill of an added column, a pending
 // value stays hidden.
 func (p *Planner) restoreImpliedVersions(target *rowEffect) {
