@@ -128,6 +128,7 @@ var kindCodes = map[*errorkinds.Kind]errorCode{
 	sql.ErrLoopLabelNotFound:                      {1308, "42000"},
 	sql.ErrCursorNotFound:                         {1324, "42000"},
 	sql.ErrCursorAlreadyOpen:                      {1325, "24000"},
+	sql.ErrUnknownPreparedStatement:               {1243, "HY000"},
 	sql.ErrCursorNotOpen:                          {1326, "24000"},
 	sql.ErrUndeclaredVariable:                     {1327, "42000"},
 	sql.ErrFetchIncorrectCount:                    {1328, "HY000"},

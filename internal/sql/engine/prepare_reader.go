@@ -4,7 +4,9 @@ import (
 	"bufio"
 	"bytes"
 	"encoding/binary"
+	"fmt"
 	"io"
+	"slices"
 
 	"github.com/dolthub/vitess/go/mysql"
 
@@ -23,6 +25,8 @@ type prepareReader struct {
 	wideStatement *mysql.PrepareData
 	// forwardedByteCount is the rest of the current packet, if that is passed on as it is.
 	forwardedByteCount int
+	// skippedByteCount is the rest of a packet that the library does not get.
+	skippedByteCount int
 	// request holds the packets of a COM_STMT_PREPARE, or of an execution of wideStatement, so far. A deadline can interrupt it.
 	request          bytes.Buffer
 	missingByteCount int
@@ -41,14 +45,27 @@ var replacedPrepare = append([]byte{9, 0, 0, 0, mysql.ComPrepare}, "SELECT 1"...
 // replacedReset has the response of a COM_STMT_RESET, and no effect.
 var replacedReset = []byte{1, 0, 0, 0, mysql.ComPing}
 
+// replaceUnknownRequest applies to a request of one packet that names a statement which the connection lacks. The library would close the connection,
+// or send a client's error number. It gets a query that fails with error 1243 instead, or nothing for long data, which has no response.
+func (r *prepareReader) replaceUnknownRequest(head []byte, length int) (isReplaced bool) {
+	if length < requestHeadBytes || !r.isLastPacket ||
+		!slices.Contains([]byte{mysql.ComStmtExecute, mysql.ComStmtReset, mysql.ComStmtFetch, mysql.ComStmtSendLongData}, head[0]) {
+		return false
+	}
+	id := binary.LittleEndian.Uint32(head[1:])
+	if r.connection.PrepareData[id] != nil {
+		return false
+	}
+	if r.skippedByteCount = packetHeaderBytes + length; head[0] != mysql.ComStmtSendLongData {
+		r.replacement = encodePacket(0, fmt.Appendf([]byte{mysql.ComQuery}, "DEALLOCATE PREPARE `statement ID %d`", id))
+	}
+	return true
+}
+
 // resetStatement discards the long data of a COM_STMT_RESET, where the library would leave nil values. It returns true if the library
 // must not get the request, because it would discard the cursor of another statement.
 func (r *prepareReader) resetStatement(id uint32) (isComplete bool) {
-	statement := r.connection.PrepareData[id]
-	if statement == nil {
-		return false
-	}
-	clear(statement.BindVars)
+	clear(r.connection.PrepareData[id].BindVars)
 	return r.hasCursor && id != r.executedID
 }
 
@@ -99,6 +116,10 @@ func (r *prepareReader) collectPacket() error {
 
 // startPacket passes on a COM_STMT_PREPARE of several packets, whose sequence numbers the library must count.
 func (r *prepareReader) startPacket() error {
+	discardedCount, err := r.source.Discard(r.skippedByteCount)
+	if r.skippedByteCount -= discardedCount; err != nil {
+		return err
+	}
 	header, err := r.source.Peek(packetHeaderBytes)
 	if err != nil {
 		return err
@@ -110,6 +131,9 @@ func (r *prepareReader) startPacket() error {
 			return err
 		}
 		head := header[packetHeaderBytes:]
+		if r.replaceUnknownRequest(head, length) {
+			return nil
+		}
 		r.longData.startRequest(head[:min(length, requestHeadBytes)])
 		isPrepare, r.wideStatement = head[0] == mysql.ComPrepare && r.isLastPacket, findWideStatement(r.connection, head)
 		if head[0] == mysql.ComStmtClose && length >= requestHeadBytes {

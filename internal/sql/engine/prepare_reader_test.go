@@ -31,6 +31,17 @@ func TestResettingOrClosingStatementKeepsCursorOfAnother(t *testing.T) {
 	require.EqualValues(t, mysql.ErrPacket, client.sendCommand(mysql.ComStmtExecute, otherID, []byte{mysql.NoCursor}, countOfOne)[0])
 }
 
+func TestRequestsForAReleasedStatementLeaveTheConnectionOpen(t *testing.T) {
+	client := connectPacketClient(t, newTestNode(t))
+	id := client.sendCommand(mysql.ComPrepare, []byte("SET @n = 1"))[1:5]
+	client.sendCommand(mysql.ComResetConnection)
+	client.writePacket(0, []byte{mysql.ComStmtSendLongData}, id, make([]byte, 100_000))
+	for command, arguments := range map[byte][]byte{mysql.ComStmtReset: nil, mysql.ComStmtExecute: {0, 1, 0, 0, 0}, mysql.ComStmtFetch: {1, 0, 0, 0}} {
+		require.Equal(t, binary.LittleEndian.AppendUint16([]byte{mysql.ErrPacket}, 1243), client.sendCommand(command, id, arguments)[:3], "command %d", command)
+	}
+	require.EqualValues(t, mysql.OKPacket, client.sendCommand(mysql.ComQuery, []byte("SET @n = 2"))[0])
+}
+
 func TestLongDataCanFollowReset(t *testing.T) {
 	node := newTestNode(t)
 	node.root.execute("CREATE TABLE t (content BLOB)")
