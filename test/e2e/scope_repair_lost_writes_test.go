@@ -110,6 +110,22 @@ func TestScopedRepairsOfAuthorAndReaderOpenNoConflict(t *testing.T) {
 	}
 }
 
+func TestSecondScopedRepairReportsNoRepeatedCommitAsLost(t *testing.T) {
+	c := newCluster(t)
+	east := c.initNode("east").startServer()
+	east.runSQL(scopeSchema)
+	first, second := c.joinScoped("first", "east", east), c.joinScoped("second", "east", east)
+	east.stop()
+	image := c.copyNode("image", east)
+	east.startServer().runSQL("UPDATE patients SET note = 'lost' WHERE id = 1")
+	first.syncWith(east)
+	second.syncWith(east)
+	east.stop()
+	restoreAndRepair(east, image, first)
+	require.NotRegexp(t, `"lost_commits":\s*\[\s*\{`, second.runCommand("repair", "--json", "--peer", east.SyncAddress))
+	require.Equal(t, "1", east.runSQL("SELECT id FROM patients WHERE note = 'lost'"))
+}
+
 func TestScopedRepairDeliversSealedCopiesOfDamagedStore(t *testing.T) {
 	c, east, west := newScopedCluster(t)
 	laptop := editOnIsolatedServer(c, east, west, func() {})

@@ -31,7 +31,9 @@ type plan struct {
 	salvaged, merged map[causal.Dot]*salvagedCommit
 	// replacements maps a commit that the target lacks to the one that has its operations.
 	replacements map[causal.Dot]causal.Dot
-	// Each commit of unsent is lost, unless it gets a replacement.
+	// repeatedCommits is that of lostRows.
+	repeatedCommits map[causal.Dot]bool
+	// Each commit of unsent is lost, unless it gets a replacement or is in repeatedCommits.
 	unsent, heldElsewhere      []CommitRange
 	unnamedReceivedCommitCount uint64
 	// needsPeer is true if salvaged can depend on commits that only other nodes hold.

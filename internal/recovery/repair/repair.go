@@ -202,6 +202,7 @@ func (r *storeRepair) salvageCommits() error {
 	} else if planned.needsPeer && !r.IsOffline && (!r.Store.IsScoped || r.mayOtherServerHoldMore) {
 		return ErrNeedsPeer
 	}
+	planned.repeatedCommits = r.lostRows.repeatedCommits
 	if err := applyPlan(planned, r.target, &r.report, r.IsOffline); err != nil || r.Branch != nil {
 		return err
 	}

@@ -53,7 +53,7 @@ func applyPlan(planned *plan, target targetStore, report *Report, isOffline bool
 
 func (r *rewriter) reportLostCommits(missing causal.Range) {
 	for dot := (causal.Dot{Epoch: missing.Epoch, Sequence: missing.First}); dot.Sequence <= missing.Last+1; dot.Sequence++ {
-		if dot.Sequence > missing.Last || !r.replacements[dot].IsZero() {
+		if dot.Sequence > missing.Last || !r.replacements[dot].IsZero() || r.repeatedCommits[dot] {
 			r.report.Lost = appendRange(r.report.Lost, dot.Epoch, missing.First, dot.Sequence-1)
 			missing.First = dot.Sequence + 1
 		}

@@ -22,7 +22,9 @@ import (
 
 // lostRows describes the records with current versions of commits that the peer lacks.
 type lostRows struct {
-	records map[derive.RowID]*lostRecord
+	// repeatedCommits holds the commits of which another node's repair has written a version again.
+	repeatedCommits map[causal.Dot]bool
+	records         map[derive.RowID]*lostRecord
 	// base has commits that the damaged store's last download included.
 	base causal.Coverage
 }
@@ -55,7 +57,7 @@ type lostVersion struct {
 func (r *storeRepair) findLostRows() (err error) {
 	view := r.target.AcquireView()
 	defer view.Release()
-	r.lostRows.records = map[derive.RowID]*lostRecord{}
+	r.lostRows.records, r.lostRows.repeatedCommits = map[derive.RowID]*lostRecord{}, map[causal.Dot]bool{}
 	r.lostRows.base, err = view.GetNamedBaseCommits()
 	for table := range view.GetCatalog().Tables {
 		err = errors.Join(err, view.ScanRows(table, func(key []byte, record *merge.Record) error {
@@ -141,8 +143,11 @@ func (r *storeRepair) restrictForeignOperation(operation *evidence.Operation, he
 	maps.DeleteFunc(operation.Supersedes, func(reference commit.Reference, _ bool) bool { return r.evidence.IsHeld(reference.ID.Dot) })
 	for reference, write := range operation.Writes {
 		index := slices.IndexFunc(lost, func(version lostVersion) bool { return version.reference == reference })
-		if index < 0 || isUndoneLater(stored, &write, header) ||
-			slices.ContainsFunc(stored.Versions, func(version merge.Version) bool { return isSalvagedWith(&version, &write, header) }) {
+		isRepeated := index >= 0 && slices.ContainsFunc(stored.Versions, func(version merge.Version) bool { return isSalvagedWith(&version, &write, header) })
+		if isRepeated {
+			r.lostRows.repeatedCommits[header.Dot] = true
+		}
+		if index < 0 || isRepeated || isUndoneLater(stored, &write, header) {
 			delete(operation.Writes, reference)
 			continue
 		}
