@@ -97,8 +97,8 @@ func loadTargets(ctx context.Context, source *store.Store, ids []string) ([]comm
 		if err != nil {
 			return nil, err
 		}
-		if !view.IsInTail(dot) {
-			return nil, view.CheckFullNode(fmt.Sprintf("reverting commit %s, which is not one of this node's since its last sync,", dot))
+		if err := checkInTail(view, dot); err != nil {
+			return nil, err
 		} else if _, err := view.FindLogBlock(dot); err != nil {
 			return nil, classifyLogError(err, ErrRefused)
 		}
@@ -124,6 +124,14 @@ func loadTargets(ctx context.Context, source *store.Store, ids []string) ([]comm
 	return targets, err
 }
 
+// checkInTail refuses the revert of dot on a scoped node whose download includes that commit.
+func checkInTail(view *store.View, dot causal.Dot) error {
+	if view.IsInTail(dot) {
+		return nil
+	}
+	return view.CheckFullNode(fmt.Sprintf("reverting commit %s, which is not one of this node's since its last sync,", dot))
+}
+
 // findRevert returns the revert of dot that is in effect, or the zero Dot.
 func findRevert(view *store.View, dot causal.Dot) (causal.Dot, error) {
 	key := RevertKeyPrefix + dot.String()
@@ -142,7 +150,7 @@ func markReverted(view *store.View, targets []commit.Commit) (settings []commit.
 		}
 		key := RevertKeyPrefix + target.Dot.String()
 		revert, err := findRevert(view, target.Dot)
-		if err != nil {
+		if err = cmp.Or(checkInTail(view, target.Dot), err); err != nil { // a download can have followed loadTargets
 			return nil, err
 		}
 		if marked, isChanged := values[key]; len(marked) > 0 {
