@@ -80,6 +80,20 @@ func TestConsolePreviewNamesTheRowsOfAReusedKey(t *testing.T) {
 	b.saveScreenshot("preview")
 }
 
+func TestConsoleListsARevertsConflictInAKeyColumn(t *testing.T) {
+	clinic := newCluster(t).initNode("clinic").start()
+	clinic.runSQL(identitySchema + `; CREATE TABLE allergies (patient_id INT, allergen INT, PRIMARY KEY (patient_id, allergen), FOREIGN KEY (patient_id) REFERENCES patients (id));
+		INSERT INTO allergies VALUES (2, 7)`)
+	move := clinic.commitSQL("SET mesh_message = 'Move'; UPDATE allergies SET patient_id = 1")
+	clinic.runSQL("DELETE FROM patients WHERE id = 2")
+	clinic.runCommand("revert", move)
+	b := clinic.openConsoleAsRoot()
+	b.openSection("History")
+	b.clickElement(".commit-row a", "Move")
+	b.clickElement("main a", "Its revert’s conflicts")
+	b.requireText(".conflict", "allergies #2, 7")
+}
+
 func TestConsoleShowsThePastOfTheRowAndNotOfItsKey(t *testing.T) {
 	clinic := newCluster(t).initNode("clinic").start()
 	clinic.runSQL(identitySchema + "; INSERT INTO prescriptions VALUES (1, 4, 'warfarin'), (2, 8, 'insulin')")

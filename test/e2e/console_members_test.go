@@ -44,3 +44,20 @@ func TestConsoleInvitesAndRevokes(t *testing.T) {
 	createInvitation("laptop", "full")
 	b.requireText(".pending-invitations", "laptop All data")
 }
+
+func TestConsoleWarnsOfAnInvitationWithAMembersName(t *testing.T) {
+	clinic, _ := startDisconnectedPair(t, stockSchema)
+	clinic.runCommand("invite", "--name", "spare")
+	b := clinic.openConsoleAsRoot()
+	b.openSection("Members")
+	b.clickElement("button", "Invite a node")
+	b.selectOption("role", "full")
+	b.typeText("name", "laptop")
+	b.confirmDialog("A member has this name")
+	b.clickElement(".pending-invitations tr:last-child button", "Revoke")
+	b.confirmDialog("Revoke spare?")
+	b.requireCount(".pending-invitations tbody tr", 1)
+	b.requireText(".invitation", "Invitation for laptop")
+	b.clickElement(".pending-invitations button", "Revoke")
+	b.requireText("dialog", "laptop is also a working member", "Revoke the member too")
+}

@@ -37,6 +37,17 @@ func TestConsoleShowsEachPastRowOnceOrNamesItsTable(t *testing.T) {
 	b.requireCount(".past-record tbody tr", 7)
 }
 
+func TestConsoleLeavesTheRestoreOfADownloadedDeletionToAServer(t *testing.T) {
+	c, east, _ := newScopedCluster(t)
+	laptop := c.joinScoped("laptop", "east", east)
+	laptop.runSQL("INSERT INTO visits VALUES (11, 1, 'late')")
+	east.runSQL("DELETE FROM visits WHERE patient_id = 1; DELETE FROM patients WHERE id = 1")
+	laptop.syncWith(east)
+	b := laptop.start().openConsoleAsRoot()
+	b.requireText(".conflict", "open this conflict on a server")
+	b.requireCount(".conflict .actions button", 1)
+}
+
 func TestConsoleNamesTheTablesThatAScopedNodeLacks(t *testing.T) {
 	c, east, _ := newScopedCluster(t)
 	east.runSQL("CALL mesh_set_scope_table('visits', 'full_only')")

@@ -46,6 +46,8 @@ type detail struct {
 	// Changes lists the commits that concurrently set an account's credentials.
 	Changes []origin `json:"changes,omitempty"`
 
+	// keyWriter wrote the row's primary key, if that was updated and is among Columns.
+	keyWriter origin
 	// hasOtherParent is true in a foreign_key conflict if a row with the parent's key is shown. Deletions then holds
 	// the commits that gave it that key.
 	hasOtherParent bool
@@ -119,7 +121,7 @@ func (d *detail) listCommits() (dots []causal.Dot) {
 		add(d.Versions[index].Commit)
 		add(d.Versions[index].RewrittenBy)
 	}
-	for _, writer := range slices.Concat(d.Insertions, d.Deletions, d.Changes) {
+	for _, writer := range slices.Concat(d.Insertions, d.Deletions, d.Changes, []origin{d.keyWriter}) {
 		add(writer.Commit)
 		add(writer.RewrittenBy)
 	}
@@ -343,6 +345,9 @@ func (b *detailBuilder) addColumns(positions []int) {
 			b.addVersions(column, []merge.Version{*shown})
 		} else {
 			b.Insertions = b.listPresence(b.table, b.row, false)
+		}
+		if slices.Contains(b.table.Primary.Positions, position) && b.row.HasKeyVersion() {
+			b.keyWriter = b.describeOrigin(b.row.GetKeyRank())
 		}
 		b.addVersions(column, b.row.ListResults(column, b.row.GetTerms(column)))
 	}

@@ -16,6 +16,8 @@ import (
 // restorer is the cascade.Visitor of a resolution.
 type restorer struct{ *resolution }
 
+const reinsertionAdvice = "insert the row again, and then resolve the conflicts of its children with keep"
+
 const vacatedRowProblem = "has nothing to restore, because each of its inserts was separated or discarded"
 
 // RestoreRow shows the edits of a missing parent, and of a row whose own delete conflict is among those resolved.
@@ -28,9 +30,11 @@ func (r restorer) RestoreRow(deleted *cascade.DeletedRow) ([]*merge.Row, error) 
 	isNamed := r.selectedIDs[row.getConflictID(merge.Conflict{Kind: merge.ConflictDelete})]
 	showsEdits := isNamed || deleted.IsMissingParent && len(row.stored.Versions) > len(row.stored.GetPresence())
 	if err := row.selectDraft().Restore(&deleted.Tombstone, showsEdits); err != nil && deleted.Tombstone.IsComplete {
-		return nil, row.refuse("lacks values that a resolution has discarded; revert that resolution, or see meshdb history and insert the row again")
+		return nil, row.refuse("lacks values that a resolution has discarded; revert that resolution, or see meshdb history and " + reinsertionAdvice)
+	} else if err != nil && r.view.GetState().IsScoped {
+		return nil, row.refuse("cannot be restored here: this node no longer holds its values")
 	} else if err != nil {
-		return nil, row.refuse("cannot be restored: gc removed its values on this node, or the record that confirms them; try a node that retains them, or see meshdb history and insert the row again")
+		return nil, row.refuse("cannot be restored: gc removed its values on this node, or the record that confirms them; try a node that retains them, or see meshdb history and " + reinsertionAdvice)
 	} else if row.selectDraft().GetRow().IsVacated() && (isNamed || deleted.IsMissingParent) {
 		return nil, row.refuse(vacatedRowProblem)
 	}
@@ -179,7 +183,7 @@ func (r restorer) ReportUnknownChildren(key *schema.ForeignKey, id merge.RowID) 
 		return err
 	}
 	return parent.refuse("cannot be restored: its deletion can also have changed rows of table " + key.Child.Name +
-		", whose values gc removed on this node; try a node that retains them, or insert the row again")
+		", whose values gc removed on this node; try a node that retains them, or " + reinsertionAdvice)
 }
 
 func (restorer) VisitCandidate(*schema.Table, []byte) {}

@@ -18,9 +18,11 @@ function showStaleNotice(text, signal) {
   signal.addEventListener('abort', () => setContent(staleNotice));
 }
 
-/** Reports whether reloading the view would discard a dialog, a selection or the keyboard focus, or move a card that is about to be clicked. */
+/** Reports whether reloading the view would discard a dialog, a selection, typed text or the keyboard focus, or move a card that is about to be clicked. */
 function isViewInUse() {
-  return document.querySelector('dialog, .conflict, main input:checked, main :focus-visible:not(h1)') !== null || getSelection()?.type === 'Range';
+  return document.querySelector('dialog, .conflict, main input:checked, main :focus-visible:not(h1)') !== null || getSelection()?.type === 'Range'
+    || [...document.querySelectorAll('main input, main textarea')].some((control) =>
+      (control instanceof HTMLInputElement || control instanceof HTMLTextAreaElement) && control.type !== 'checkbox' && control.value !== control.defaultValue);
 }
 
 /**

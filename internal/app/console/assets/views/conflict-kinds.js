@@ -409,15 +409,16 @@ function describeForeignKey(conflict) {
   }
   const effect = newKey ? `${parent} will return as a separate row. ${formatKey(newKey)} will stay as it is.` : `${parent} will return, with any edit that its deletion hid, and the rows that were deleted along with it.`;
   const alternative = !deletions && ' If that row still exists with another value, this row will get that value instead.';
+  // A download removes the values of a deleted row from a scoped node.
+  const needsServer = Boolean(latestStatus?.scope) && parentRow?.values.length === 0 && conflict.commits?.some(({ id, pruned }) => pruned && id === deletions?.[0].commit);
   const removal = newKey ? `whose key was changed to ${formatKey(newKey)}` : 'which was deleted';
   return {
     explanation: ['This row refers to ', deletions && parentRow ? [parentRow.row_key.length > 0 ? renderRowLink(parentRow) : parent, `, ${removal}.`] : `${parent}, which is missing.`,
-      ' The row itself is still shown.', newKey && ' To make it refer to the new key, change it in your application.'],
+      ' The row itself is still shown.', needsServer && ' This node no longer holds the deleted row: open this conflict on a server to see or restore it.', newKey && ' To make it refer to the new key, change it in your application.'],
     sides: [...listWrites(conflict), ...listDeletions(conflict, `${parent} deleted`)],
-    resolutions: [
-      { action: 'restore', label: `Restore ${parent}`, effect: [effect, alternative] },
-      describeRowDeletion(conflict),
-    ],
+    resolutions: needsServer
+      ? [describeRowDeletion(conflict)]
+      : [{ action: 'restore', label: `Restore ${parent}`, effect: [effect, alternative] }, describeRowDeletion(conflict)],
   };
 }
 

@@ -27,11 +27,17 @@ function renderInvitation({ name, invitation }) {
 
 /** @param {(created: {name: string, invitation: string}) => unknown} handleInvitation */
 function confirmInvitation(handleInvitation) {
-  const roleField = createElement('div');
+  const [roleField, nameWarning] = [createElement('div'), createElement('div')];
+  /** @type {Member[]} */
+  let members = [];
+  /** @param {string} typedName */
+  const checkName = (typedName) => setContent(nameWarning, members.some(({ name, revoked }) => name === typedName.trim() && !revoked)
+    && renderNotice('warning', 'A member has this name. Use it only to replace that computer: revoking the invitation revokes the member too.'));
   confirmAction({
     title: 'Invite a node',
     confirmLabel: 'Create the invitation',
     async loadPreview() {
+      ({ members } = await callAPI('GET', '/members'));
       /** @type {{scopes: Scope[]}} */
       const { scopes } = await callAPI('GET', '/scopes').catch(recoverFromStatus(403, { scopes: [] }));
       const select = renderSelect('role', [['', 'Choose…'], ...scopes.map(({ name }) => [scopeRolePrefix + name, `Only scope ${name}`]),
@@ -41,7 +47,8 @@ function confirmInvitation(handleInvitation) {
       return createElement('p', '', 'Whoever has the invitation can copy the data that the node is to hold.');
     },
     fields: [
-      renderField('Name of the node', createElement('input', { name: 'name', required: true, autocapitalize: 'none' })),
+      renderField('Name of the node', createElement('input', { name: 'name', required: true, autocapitalize: 'none', oninput: (event) => checkName(event.target.value) })),
+      nameWarning,
       roleField,
       renderField('Valid for', renderSelect('lifetime', lifetimeOptions, '7d')),
     ],
@@ -52,18 +59,20 @@ function confirmInvitation(handleInvitation) {
   });
 }
 
-/** @param {string} name @param {() => unknown} handleRevocation */
-function confirmRevocation(name, handleRevocation) {
+/** @param {string} name @param {boolean} isInvitation @param {() => unknown} handleRevocation */
+function confirmRevocation(name, isInvitation, handleRevocation) {
   confirmAction({
     title: `Revoke ${name}?`,
     confirmLabel: 'Revoke',
     isDestructive: true,
-    async loadPreview() {
+    async loadPreview(markDestructive) {
       /** @type {{members: Member[]}} */
       const { members } = await callAPI('GET', '/members');
       const member = members.find((candidate) => candidate.name === name && !candidate.revoked);
       if (!member) return createElement('p', '', `Each node that learns of this will refuse every invitation for ${name}, and a node that has used one meanwhile.`);
+      if (isInvitation) markDestructive('Revoke the member too');
       return [
+        isInvitation && renderNotice('danger', `${name} is also a working member, and this revokes it too. To keep that member, let the invitation expire.`),
         createElement('p', '', `Each node that learns of this will refuse ${name} and its invitations. It keeps the data that it has. `,
           'With a new invitation, it can join again and deliver its edits.'),
         member.commits_ahead > 0 && renderNotice('warning', `${name} holds ${formatCount(member.commits_ahead, 'commit')} that this node has not received.`),
@@ -80,7 +89,7 @@ function confirmRevocation(name, handleRevocation) {
   });
 }
 
-/** @param {AbortSignal} signal @param {(name: string) => Content} renderRevokeButton @param {() => unknown} refreshLists */
+/** @param {AbortSignal} signal @param {(name: string, isInvitation?: boolean) => Content} renderRevokeButton @param {() => unknown} refreshLists */
 async function loadLists(signal, renderRevokeButton, refreshLists) {
   /** @type {{members: Member[]}} */
   const { members } = await callAPI('GET', '/members', { signal });
@@ -95,7 +104,7 @@ async function loadLists(signal, renderRevokeButton, refreshLists) {
       createElement('h2', '', 'Pending invitations of this node'),
       renderTable(['Name', 'Holds', 'Expires', renderActionHeading()], invitations.map((pending) => [
         pending.name, ...pending.expires_at ? [describeRole(pending), formatTime(pending.expires_at)] : ['Not recorded', 'Not recorded'],
-        renderRevokeButton(pending.name),
+        renderRevokeButton(pending.name, true),
       ]), columnClasses)),
     createElement('section', 'stack compact members',
       createElement('h2', '', 'Nodes that have joined'),
@@ -121,15 +130,21 @@ export async function renderMembersView({ signal }) {
   /** @type {() => Promise<unknown>} */
   const refreshLists = () => loadLists(signal, renderRevokeButton, refreshLists).then(({ content }) => updateContent(lists, content), () => null);
 
-  /** @param {Content} [content] */
-  function showOutcome(content) {
-    setContent(outcome, content);
+  let invitedName = '';
+
+  /** @param {{name: string, invitation: string}} created */
+  function showInvitation(created) {
+    invitedName = created.name;
+    setContent(outcome, renderInvitation(created));
     refreshLists();
   }
 
   /** @param {string} name @returns {Content} */
-  function renderRevokeButton(name) {
-    return renderButton('Revoke…', () => confirmRevocation(name, showOutcome), 'small caution');
+  function renderRevokeButton(name, isInvitation = false) {
+    return renderButton('Revoke…', () => confirmRevocation(name, isInvitation, () => {
+      if (name === invitedName) setContent(outcome);
+      refreshLists();
+    }), 'small caution');
   }
 
   const { canInvite, content } = await loadLists(signal, renderRevokeButton, refreshLists);
@@ -137,7 +152,7 @@ export async function renderMembersView({ signal }) {
   subscribeToStatus(refreshLists, signal);
   return [
     renderHeader('Members', 'The nodes that can sync with this cluster.',
-      canInvite && renderButton('Invite a node…', () => confirmInvitation((created) => showOutcome(renderInvitation(created))), 'primary')),
+      canInvite && renderButton('Invite a node…', () => confirmInvitation(showInvitation), 'primary')),
     !canInvite && renderNotice('info', 'To invite or revoke, open the console of an administrator node.'),
     outcome,
     lists,

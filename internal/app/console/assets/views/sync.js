@@ -50,9 +50,9 @@ function renderSummary(variant, title, ...content) {
 }
 
 /** A complete link can lag by seconds, so safety also needs every commit and lazy value to be confirmed. @param {NodeStatus} status */
-export function formatClosingAdvice({ sync, ready, unconfirmed_commit_count: commitCount, unconfirmed_value_count: valueCount }) {
+export function formatClosingAdvice({ sync, ready, prefetch, unconfirmed_commit_count: commitCount, unconfirmed_value_count: valueCount }) {
   const unconfirmedCount = commitCount + valueCount;
-  if (sync.state === 'syncing' || (sync.state === 'complete' && unconfirmedCount > 0)) return 'Keep this computer open and connected.';
+  if (prefetch || sync.state === 'syncing' || (sync.state === 'complete' && unconfirmedCount > 0)) return 'Keep this computer open and connected.';
   if (sync.state === 'interrupted' || sync.problem || !sync.complete_as_of || !ready || unconfirmedCount > 0) {
     return 'Sync before you take this computer offline. Closing it loses nothing that is saved.';
   }
@@ -70,7 +70,7 @@ function renderSyncState(status, members) {
   const isPartial = incomplete.length > 0 && ['success', 'info'].includes(variant);
   return renderSummary(`sync-state ${isPartial ? 'warning' : variant}`,
     isPartial ? `${missingItems} of ${formatCount(incomplete.length, 'member')} have not arrived` : title,
-    !isPartial && !isServer && createElement('p', 'closing-advice', createElement('strong', '', formatClosingAdvice(status))), renderTransfers(status),
+    !isServer && createElement('p', 'closing-advice', createElement('strong', '', formatClosingAdvice(status))), renderTransfers(status),
     incomplete.length > 0 && createElement('p', '', `Do not erase ${incomplete.map(({ name }) => name).join(', ')} before the next sync: `,
       `some ${missingItems.toLowerCase()} may be saved only there.`),
     incomplete.length === 0 && sync.complete_as_of
