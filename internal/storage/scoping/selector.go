@@ -2,6 +2,8 @@
 //
 // A Selector decides one record from a view alone. An Indexer remembers those decisions for each scope that connects, and repeats only the
 // ones that a write can have changed, so the cost of a download follows the scope's changes and not the fleet's.
+//
+// A write passes the writeQueue, the router, which marks it in the scopes that it concerns, and a pass of each, which updates the entries and the list of changes.
 package scoping
 
 import (
