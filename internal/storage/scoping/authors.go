@@ -106,6 +106,15 @@ func (m *Membership) isAuthorNode(node string) bool {
 	return m.authors.nodesByScope[m.Name][node] || m.Name == sharedName && m.authors.isScopedNode(node)
 }
 
+func (m *Membership) listAuthorTips() (tips causal.Vector) {
+	for path := range m.View.GetPaths().IterateTips() {
+		if m.isAuthorNode(path.Last.Node) {
+			tips = append(tips, path.Last.GetTip())
+		}
+	}
+	return tips
+}
+
 // hasWritten reports whether the commit dot was written in the scope.
 func (s *Selector) hasWritten(dot causal.Dot) bool {
 	return s.hasAuthors && s.authors.findScope(s.epochs, dot) == s.Name

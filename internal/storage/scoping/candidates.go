@@ -87,8 +87,7 @@ func (p *pass) addCandidates() error {
 	if p.Name == sharedName {
 		return nil
 	}
-	p.addPins()
-	return p.addValues()
+	return cmp.Or(p.addPins(), p.addValues())
 }
 
 // addEntries adds the records of work that have an entry. Unless the table is whole, only those that depend on other rows than their ancestors.
@@ -101,15 +100,21 @@ func (p *pass) addEntries(work *tableWork) error {
 }
 
 // addPins adds the rows whose pins have changed.
-func (p *pass) addPins() {
-	previous := p.index.pins
+func (p *pass) addPins() error {
 	if p.Rules.Root == nil {
-		return
+		return nil
 	}
-	root := p.tables[p.Rules.Root.Table.ID]
-	if previous == nil && p.index.state.pinSignature != hashPins(p.pins) && !root.isWhole { // the last pass of an earlier process had other pins
+	var previous map[merge.RowID]merge.Tags
+	root, hasSamePins := p.tables[p.Rules.Root.Table.ID], p.pinSignature == p.index.state.pinSignature
+	if p.index.last != nil {
+		if previous = p.index.last.pins; hasSamePins && !root.isWhole {
+			return nil
+		}
+	} else if !hasSamePins && !root.isWhole { // the last pass of an earlier process had other pins
 		root.isWhole = true
-		root.err = p.addEntries(root)
+		if err := p.addEntries(root); err != nil {
+			return err
+		}
 	}
 	for _, pins := range []map[merge.RowID]merge.Tags{previous, p.pins} {
 		for id := range pins {
@@ -119,6 +124,7 @@ func (p *pass) addPins() {
 			}
 		}
 	}
+	return nil
 }
 
 // addValues adds the records of the values that the scope has gained or lost. A whole table gets those of all its values, and those that it wrote.

@@ -34,3 +34,15 @@ func (p *pass) addKeysWrittenInFormat5() {
 		p.tables[table].found = append(p.tables[table].found, candidate{key: append([]byte{}, key...), isWritten: true})
 	})
 }
+
+// deleteUnfinishedIndexOfFormat5 deletes the entries of an index without a state, which a crash between two batches has left.
+func (i *index) deleteUnfinishedIndexOfFormat5() (err error) {
+	for _, space := range []kv.Space{i.entrySpace, i.changeSpace} {
+		stored := i.indexer.store.ReadScopeIndex().NewCursor(space)
+		hasKey := stored.Seek(nil)
+		if kv.CloseCursor(stored, &err); hasKey && err == nil {
+			return i.deleteStored()
+		}
+	}
+	return err
+}

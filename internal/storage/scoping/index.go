@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
-	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -12,7 +11,6 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sync/semaphore"
 
-	"meshdb/internal/model/merge"
 	"meshdb/internal/model/scope"
 	"meshdb/internal/storage/derive"
 	"meshdb/internal/storage/kv"
@@ -32,8 +30,8 @@ type index struct {
 	// run is zero until state is loaded.
 	run   uint64
 	state indexState
-	// pins has those of the last pass in this run, or is nil.
-	pins map[merge.RowID]merge.Tags
+	// last is the membership of the last pass in this run, without its view, or nil.
+	last *Membership
 	// durableCursor is the last one that a crash cannot undo.
 	durableCursor scope.Cursor
 }
@@ -61,10 +59,10 @@ func (i *index) load(ctx context.Context) error {
 		return err
 	}
 	encoded, err := x.store.ReadScopeIndex().Get(indexStateSpace, []byte(i.name))
-	if i.state, i.pins = (indexState{name: i.name}), nil; encoded != nil {
+	if i.state, i.last = (indexState{name: i.name}), nil; encoded != nil {
 		i.state, err = decodeIndexState(encoded)
 	} else if err == nil {
-		err = i.deleteStored() // format 5 could leave entries without a state
+		err = i.deleteUnfinishedIndexOfFormat5()
 	}
 	if err == nil && i.name != sharedName {
 		err = i.loadFilter()
@@ -127,13 +125,6 @@ func (i *index) listHeldRecords(changes tableChanges) error {
 	})
 }
 
-func hashPins(pins map[merge.RowID]merge.Tags) (signature uint64) {
-	for pin, inserts := range pins {
-		signature += xxhash.Sum64(pin.Append(fmt.Append(nil, inserts)))
-	}
-	return signature
-}
-
 // passPurpose says what the index stores with a pass. The zero value is that of a pass in the background.
 type passPurpose struct {
 	// isRequested is true if a node gets the cursor. isStreamed is true if it gets that before the pass ends, so there must be a new sequence.
@@ -155,7 +146,7 @@ func (i *index) runPass(p *pass, purpose passPurpose) error {
 	}
 	r, hasNewKeys := &i.indexer.router, false
 	if p.err == nil {
-		i.pins, hasNewKeys = p.pins, p.elements != nil
+		i.last, hasNewKeys = p.withoutView(), p.elements != nil
 		r.filter.addElements(p.elements)
 		for _, work := range p.tables {
 			for _, done := range work.tasks {
@@ -214,15 +205,15 @@ func (i *index) storePass(done *pass, purpose passPurpose) (err error) {
 	if changes != nil || sharedStart != nil || purpose.isStreamed {
 		parts, err = state.list.addSequence(x.getPool(), changes, sharedStart)
 	}
-	cursor, pinSignature := scope.Cursor{Run: i.run, Sequence: state.list.lastSequence, CommitCount: done.View.GetCommitCount()}, hashPins(done.pins)
+	cursor := scope.Cursor{Run: i.run, Sequence: state.list.lastSequence, CommitCount: done.View.GetCommitCount()}
 	if purpose.isUsed && (state.revision == 0 || x.store.GetAge()-state.lastUsedAge >= 24*time.Hour) {
 		state.lastUsedAge = x.store.GetAge()
 	} else if len(writes) == 0 && state.list.lastSequence == i.state.list.lastSequence && state.revision == done.input.revisions.Revision &&
-		state.pinSignature == pinSignature && maps.Equal(state.values, done.values) && (!purpose.isRequested || cursor == i.durableCursor) {
+		state.pinSignature == done.pinSignature && maps.Equal(state.values, done.values) && (!purpose.isRequested || cursor == i.durableCursor) {
 		return nil
 	}
 	state.list.setCursor(cursor)
-	state.vector, state.revision, state.values, state.pinSignature = done.View.GetVector(), done.input.revisions.Revision, done.values, pinSignature
+	state.vector, state.revision, state.values, state.pinSignature = done.listAuthorTips(), done.input.revisions.Revision, done.values, done.pinSignature
 	state.isOfFormat5 = false
 	stored := i.openList().stored
 	deletions, trimErr := state.list.trimSequences(stored, changesPerEntry*state.entryCount+uint64(x.keyLimit))

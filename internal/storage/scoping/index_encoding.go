@@ -23,8 +23,9 @@ type indexState struct {
 	name       string
 	list       listState
 	entryCount uint64
-	// The entries are those of the commits of vector, under the tableRevisions.Revision revision, values, and the pins whose hashPins is pinSignature.
-	vector                 causal.Vector
+	// vector has the tips of the scope's nodes at the last pass. Other nodes' commits since the checkpoint count as new after a restart, which only empties Change.Writers.
+	vector causal.Vector
+	// The entries were decided under the tableRevisions.Revision revision, values, and the pins with pinSignature.
 	revision, pinSignature uint64
 	values                 map[string]bool
 	// sharedSequence is the last sequence of the shared tables' list that this list refers to.

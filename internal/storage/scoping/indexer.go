@@ -300,7 +300,7 @@ func (x *Indexer) startPass(ctx context.Context, used *index, readShared func(sh
 		var sharedPass *pass
 		err := x.routeWrites(ctx, func(membership *Membership) error {
 			if used != nil {
-				selected, err := membership.selectScope(used.name)
+				selected, err := membership.selectScope(used.name, used.last)
 				if err != nil {
 					return err
 				}

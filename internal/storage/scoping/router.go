@@ -166,8 +166,7 @@ func (r *router) routeWrites() (_ *Membership, err error) {
 		view.Release()
 		return nil, err
 	}
-	r.latest = new(*shared)
-	r.latest.View = nil // it would keep the conflicts of all later writes in memory
+	r.latest = shared.withoutView()
 	return shared, nil
 }
 

@@ -11,6 +11,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -29,13 +30,14 @@ const maxCachedParentCount = 1 << 18
 
 // Membership is one scope in one view. It is immutable, and valid while the view is held.
 type Membership struct {
-	View        *store.View
-	Rules       *scope.Rules
-	Name        string
-	values      map[string]bool
-	pins        map[merge.RowID]merge.Tags // scope.Pin.Inserts
-	authors     *authors
-	definitions *scope.Definitions
+	View         *store.View
+	Rules        *scope.Rules
+	Name         string
+	values       map[string]bool
+	pins         map[merge.RowID]merge.Tags // scope.Pin.Inserts
+	pinSignature uint64
+	authors      *authors
+	definitions  *scope.Definitions
 	// For some tables, conflictingKeys has the result of findConflictingKeys, and parentKeys that of Selector.scanParentKeys.
 	conflictingKeys, parentKeys map[commit.TableID]keySet
 }
@@ -46,16 +48,21 @@ func NewMembership(view *store.View, definitions *scope.Definitions, name string
 	if err != nil {
 		return nil, err
 	}
-	return (&Membership{View: view, Rules: scope.NewRules(view.GetCatalog(), definitions), authors: authors, definitions: definitions}).selectScope(name)
+	return (&Membership{View: view, Rules: scope.NewRules(view.GetCatalog(), definitions), authors: authors, definitions: definitions}).selectScope(name, nil)
 }
 
-// selectScope returns the named scope in the view of m.
-func (m *Membership) selectScope(name string) (*Membership, error) {
+// selectScope returns the named scope in the view of m. previous is an earlier result, or nil.
+func (m *Membership) selectScope(name string, previous *Membership) (*Membership, error) {
 	if err := m.definitions.CheckScope(name); err != nil {
 		return nil, err
 	}
 	selected := new(*m)
-	selected.Name, selected.values, selected.pins = name, m.Rules.EncodeValues(m.definitions.Scopes[name]), map[merge.RowID]merge.Tags{}
+	// After a migration by copy, the row that a pin means depends on the view.
+	if selected.Name = name; previous != nil && previous.definitions == m.definitions && previous.Rules == m.Rules && len(m.Rules.ListRootTables()) <= 1 {
+		selected.values, selected.pins, selected.pinSignature = previous.values, previous.pins, previous.pinSignature
+		return selected, nil
+	}
+	selected.values, selected.pins = m.Rules.EncodeValues(m.definitions.Scopes[name]), map[merge.RowID]merge.Tags{}
 	for _, pin := range m.definitions.Pins {
 		if pin.Scope != name {
 			continue
@@ -65,7 +72,17 @@ func (m *Membership) selectScope(name string) (*Membership, error) {
 			selected.pins[id] = merge.Tags{}.Add(selected.pins[id]...).Add(inserts...)
 		}
 	}
+	for pin, inserts := range selected.pins {
+		selected.pinSignature += xxhash.Sum64(pin.Append(fmt.Append(nil, inserts)))
+	}
 	return selected, nil
+}
+
+// withoutView returns a copy that can be kept. A view would keep the conflicts of all later writes in memory.
+func (m *Membership) withoutView() *Membership {
+	kept := new(*m)
+	kept.View = nil
+	return kept
 }
 
 // GetSignature identifies the rules, the definitions of the tables with members, and the scope's values. Views, accounts and pins do not change it.
