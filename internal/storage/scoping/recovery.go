@@ -3,7 +3,6 @@ package scoping
 import (
 	"cmp"
 	"maps"
-	"slices"
 
 	"meshdb/internal/base/wire"
 	"meshdb/internal/model/causal"
@@ -56,17 +55,39 @@ func (r *router) readLoggedWrite(view *store.View, ranges []causal.Range, maxKey
 	if extent, err := view.MeasureRanges(ranges); err != nil || int64(extent.Weight) > maxKeyCount {
 		return nil
 	}
-	logged, runs := &write{isLogged: true}, map[commit.TableID]*recordRun{}
-	err := view.ScanOperations(r.indexer.lifetime, ranges, func(dot causal.Dot, table commit.TableID, key, _ []byte) {
-		run := getRun(runs, table)
-		run.writers = append(run.writers, dot)
-		run.addRecord(key, nil, previousUnknown)
-		logged.keyCount.Add(1)
+	logged, pool := &write{isLogged: true}, r.indexer.getPool()
+	var segments []*commit.Segment
+	decodeSegments := func() error {
+		defer func() { segments = nil }()
+		return pool.Run(len(segments), func(index int) error { return logged.addSegment(segments[index]) })
+	}
+	err := view.ReadSegments(ranges, func(segment *commit.Segment) error {
+		if segments = append(segments, segment); len(segments) < 2*pool.Size {
+			return nil
+		}
+		return decodeSegments()
 	})
-	if logged.runs = slices.Collect(maps.Values(runs)); err != nil {
+	if err != nil || decodeSegments() != nil {
 		return nil
 	}
 	return logged
+}
+
+// addSegment adds the operations of segment, without their records. It is safe for concurrent use.
+func (w *write) addSegment(segment *commit.Segment) error {
+	runs := map[commit.TableID]*recordRun{}
+	err := scanSegment(segment, func(*commit.Commit) bool { return true }, func(writer causal.Dot, table commit.TableID, key []byte) {
+		run := getRun(runs, table)
+		run.writers = append(run.writers, writer)
+		run.addRecord(key, nil, previousUnknown)
+	})
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	for _, run := range runs {
+		w.runs = append(w.runs, run)
+		w.keyCount.Add(int64(len(run.edits)))
+	}
+	return err
 }
 
 // addOpenConflicts gives recovered the rows of all conflicts that it can have opened without writing those rows.
@@ -90,16 +111,20 @@ func (r *router) addOpenConflicts(shared *Membership, recovered *write) (err err
 // ScanWrittenKeys calls visitKey for each operation of the commits in ranges that isSelected selects.
 func ScanWrittenKeys(view *store.View, ranges []causal.Range, isSelected func(*commit.Commit) bool, visitKey func(commit.TableID, []byte)) error {
 	return view.ReadSegments(ranges, func(segment *commit.Segment) error {
-		commits, err := segment.Decode()
-		for index := range commits {
-			if !isSelected(&commits[index]) {
-				continue
-			}
-			for reader := wire.NewReader(commits[index].Body); len(reader.Remaining()) > 0; {
-				table, key, _ := commit.ReadEnvelope(&reader)
-				visitKey(table, key)
-			}
-		}
-		return err
+		return scanSegment(segment, isSelected, func(_ causal.Dot, table commit.TableID, key []byte) { visitKey(table, key) })
 	})
+}
+
+func scanSegment(segment *commit.Segment, isSelected func(*commit.Commit) bool, visit func(writer causal.Dot, table commit.TableID, key []byte)) error {
+	commits, err := segment.Decode()
+	for index := range commits {
+		if !isSelected(&commits[index]) {
+			continue
+		}
+		for reader := wire.NewReader(commits[index].Body); len(reader.Remaining()) > 0; {
+			table, key, _ := commit.ReadEnvelope(&reader)
+			visit(commits[index].Dot, table, key)
+		}
+	}
+	return err
 }

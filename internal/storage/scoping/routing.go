@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"sync/atomic"
 
 	"meshdb/internal/model/commit"
 	"meshdb/internal/model/merge"
@@ -22,6 +23,8 @@ type routing struct {
 	// targets has the subscriptions of a replay. Otherwise it is nil, and all active ones get marks.
 	targets map[*subscription]bool
 	tables  map[commit.TableID]*routedTable
+	// copyableBytes is what remains for copies of the records that are looked up.
+	copyableBytes atomic.Int64
 }
 
 // routedTable is the changed records of one table.
@@ -53,7 +56,11 @@ func (r *router) routeBatch(shared *Membership, routed *batch, rewriteCount uint
 	if len(routed.writes) == 0 {
 		return nil
 	}
-	g := &routing{r, shared, rewriteCount, targets, map[commit.TableID]*routedTable{}}
+	g := &routing{router: r, shared: shared, rewriteCount: rewriteCount, targets: targets, tables: map[commit.TableID]*routedTable{}}
+	// The view can lack a later rewrite.
+	if routed.writes[len(routed.writes)-1].rewriteCount == rewriteCount {
+		g.copyableBytes.Store(r.queue.maxStoredBytes - r.queue.storedBytes.Load())
+	}
 	if err := g.addConflicts(routed); err != nil {
 		return err
 	}
@@ -210,8 +217,11 @@ func (t *routingTask) run() (err error) {
 		}
 		routed, previous := t.combineEdits(remaining[:count])
 		if remaining = remaining[count:]; rule.HasMembers() {
-			t.selector.decodeInto(&record, rule.Table, routed.key, rows.read(routed), false)
-			t.routeRecord(&record, previous)
+			stored := rows.read(routed)
+			t.routeRecord(t.selector.decodeInto(&record, rule.Table, routed.key, stored, false), previous)
+			if routed.stored == nil && len(t.marked) > 0 && len(stored) <= maxCopiedRecordBytes && t.copyableBytes.Add(-int64(len(stored))) >= 0 {
+				routed.stored = bytes.Clone(stored)
+			}
 		} else {
 			routed.stored = nil // no later write would replace it
 		}
