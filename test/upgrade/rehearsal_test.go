@@ -65,7 +65,9 @@ func createRehearsedCluster(f *fleet, binary string) (founder, server member, ph
 	founder = f.createFounder("founder", binary)
 	server = founder.enrolMember("server", binary)
 	require.NoError(f.t, server.Encrypt(f.ctx))
-	founder.enrolMember("scoped", binary, "--scope", "east")
+	scoped := founder.enrolMember("scoped", binary, "--scope", "east")
+	scoped.runSQL("UPDATE patients SET balance = balance + 1 WHERE id = 1")
+	scoped.syncWith(founder)
 	founder.runCommand("members", "revoke", founder.enrolMember("stolen", binary).Name)
 	founder.runSQL(`CREATE USER nurse IDENTIFIED BY 'first-password'; GRANT SELECT, INSERT ON main.visits TO nurse; REVOKE INSERT ON main.visits FROM nurse;
 		CREATE USER former; DROP USER former; CALL mesh_set_scope_accounts('east', '["nurse"]'); CALL mesh_set_scope('west', '[2, 3]');
@@ -122,7 +124,13 @@ func TestDetachedCopyIsAnotherClusterWithTheSameData(t *testing.T) {
 				drill.runSQL("SELECT id FROM mesh_commits WHERE kind = 'revert'"))
 			require.Equal(t, "wrong; quinine; zinc", drill.runSQL("SELECT name FROM drugs ORDER BY id"))
 			drill.runCommand("upgrade", "finalize")
-			for _, joined := range []member{drill.enrolMember("joined", newBinary), drill.enrolMember("joined-scoped", newBinary, "--scope", "east").startLaptop(drill)} {
+			// The names of the former members are free again.
+			for formerName, inviteFlags := range map[string][]string{"server": nil, "stolen": nil, "scoped": {"--scope", "east"}} {
+				invitation, err := drill.CreateInvitation(f.ctx, formerName, inviteFlags...)
+				require.NoError(t, err)
+				joined := f.addMember("joined-"+formerName, newBinary)
+				require.NoError(t, joined.Join(f.ctx, invitation, drill.SyncAddress))
+				joined.startLaptop(drill).runSQL("UPDATE patients SET balance = balance + 1 WHERE id = 1")
 				joined.syncWith(drill)
 				joined.requireDigestOf(drill)
 				if joined.getStatus().Scope != nil {
@@ -133,6 +141,7 @@ func TestDetachedCopyIsAnotherClusterWithTheSameData(t *testing.T) {
 					require.NoDirExists(t, output)
 				}
 			}
+			require.Equal(t, "16", drill.runSQL("SELECT balance FROM patients WHERE id = 1"))
 			require.NotContains(t, drill.readLog(), "level=ERROR")
 			require.Equal(t, "2", founder.runSQL("SELECT COUNT(*) FROM tickets"))
 		})
