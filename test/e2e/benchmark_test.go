@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"meshdb/internal/app/cluster"
+	"meshdb/internal/model/commit"
 	"meshdb/internal/testing/bench/checker"
 	"meshdb/internal/testing/bench/fleet"
 	"meshdb/internal/testing/bench/fleetreturn"
@@ -19,6 +20,7 @@ import (
 	"meshdb/internal/testing/bench/reconcile"
 	"meshdb/internal/testing/bench/record"
 	"meshdb/internal/testing/bench/workload"
+	"meshdb/test/harness"
 )
 
 func createReturnFixture(c *testCluster, laptopCount int) (fixture *reconcile.Fixture, directory string) {
@@ -70,7 +72,13 @@ func TestReturnFailsOnWrongAnswer(t *testing.T) {
 	requireWrongAnswer("table drugs has the unexpected")
 }
 
-func TestFleetKeepsPromisesUnderFaults(t *testing.T) {
+func TestFleetKeepsPromisesUnderFaults(t *testing.T) { runFleetUnderFaults(t, "") }
+
+func TestFleetKeepsPromisesUnderFaultsDuringAnUpgrade(t *testing.T) {
+	runFleetUnderFaults(t, harness.BuildRelease(t, commit.OldestClusterVersion))
+}
+
+func runFleetUnderFaults(t *testing.T, previousBinary string) {
 	if runtime.GOOS != "linux" {
 		t.Skip("partitions need /proc")
 	}
@@ -78,8 +86,8 @@ func TestFleetKeepsPromisesUnderFaults(t *testing.T) {
 	recorder, err := record.Create(directory)
 	require.NoError(t, err)
 	require.NoError(t, fleet.RunLocal(c.ctx, recorder, fleet.LocalOptions{
-		Cluster: cluster.Options{Binary: binaryPath, Directory: directory},
-		Layout:  fleet.Layout{ServerCount: 3, LaptopCount: 4, ScopedLaptopCount: 3},
+		Cluster: cluster.Options{Binary: binaryPath, Directory: directory}, PreviousBinary: previousBinary,
+		Layout: fleet.Layout{ServerCount: 3, LaptopCount: 4, ScopedLaptopCount: 3},
 		Load: fleet.LoadOptions{
 			Seed: 1, Rate: 40, BurstRate: 100, CohortCount: 2, Probers: []string{"server2"}, DigestInterval: 4 * time.Second,
 			Importers: []string{"server1", "server3"}, ImportRowCount: 1000,
