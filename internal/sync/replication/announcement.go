@@ -129,13 +129,6 @@ func (m *Machine) isWideAreaAnnouncementDue() bool {
 	} else if m.isCongested() || float64(m.addedCommitCount) >= minLoadedCommitRate*max(m.now-m.wideAreaAnnouncementAt, announcementInterval).Seconds() {
 		m.nextWideAreaAnnouncementAt = m.now + loadedAnnouncementInterval
 	}
-	epochCount := 0
-	for _, link := range m.links {
-		if link.isBetweenServers && link.IsResponsive() {
-			epochCount = max(epochCount, len(link.unannounced))
-		}
-	}
-	updateAverage(&m.activeEpochCount, float64(epochCount))
 	m.addedCommitCount, m.wideAreaAnnouncementAt = 0, m.now
 	return true
 }

@@ -40,6 +40,7 @@ func (a *application) takeBatches() []commit.Batch {
 }
 
 func (m *Machine) startApplying(selected []*pendingSegment, isIsolated bool) {
+	selected, isLimited := m.limitLiveBatch(selected)
 	started := &application{isIsolated: isIsolated, startedAt: m.now, wakeup: make(chan struct{}, 1)}
 	m.applying = started
 	m.offerSegments(selected)
@@ -56,7 +57,7 @@ func (m *Machine) startApplying(selected []*pendingSegment, isIsolated bool) {
 		if areAllLive(started.segments) {
 			updateAverage(&m.liveApplyDuration, min(m.now-started.startedAt, maxRoundDuration))
 		}
-		m.paceApplies(started.startedAt)
+		m.paceApplies(started.startedAt, isLimited)
 		if taken := started.segments[:started.takenCount]; err != nil {
 			m.failApply(taken, err)
 		} else {

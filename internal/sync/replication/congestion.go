@@ -3,6 +3,8 @@ package replication
 import (
 	"slices"
 	"time"
+
+	"meshdb/internal/model/causal"
 )
 
 // This file is the flow control of live traffic: what servers add after their link's first exchange. A server is congested while
@@ -13,12 +15,13 @@ import (
 type congestionMonitor struct {
 	// responseDelay is the time of a response beyond its round trip. It follows the median, which one slow neighbour does not change.
 	responseDelay, lastResponseAt time.Duration
-	// These are moving averages. activeEpochCount is of the epochs that advance in a round.
+	// These are moving averages, except that activeEpochCount, of the epochs that advance in a period, rises at once.
 	liveApplyDuration                                    time.Duration
 	liveBytesPerSecond, bytesPerCommit, activeEpochCount float64
 	// The period's counts are not yet in those averages.
 	periodStartedAt                time.Duration
 	periodBytes, periodCommitCount int
+	periodEpochs                   map[causal.Epoch]bool
 }
 
 func updateAverage[T float64 | time.Duration](average *T, sample T) {
@@ -38,35 +41,36 @@ func areAllLive(segments []*pendingSegment) bool {
 
 // observeLiveSegment takes a segment that has arrived for a live request.
 func (m *Machine) observeLiveSegment(arrived *pendingSegment) {
-	answered, estimate := arrived.request, m.getResponseDelay()
+	answered := arrived.request
 	if !m.hasLiveTraffic() {
-		m.congestionMonitor = congestionMonitor{periodStartedAt: m.now}
+		m.congestionMonitor = congestionMonitor{periodStartedAt: m.now, periodEpochs: map[causal.Epoch]bool{}}
 	}
 	m.periodBytes, m.periodCommitCount = m.periodBytes+len(arrived.item), m.periodCommitCount+arrived.size.CommitCount
+	for _, held := range arrived.ranges {
+		m.periodEpochs[held.Epoch] = true
+	}
 	if elapsed := m.now - m.periodStartedAt; elapsed >= ratePeriod {
+		updateAverage(&m.activeEpochCount, float64(len(m.periodEpochs)))
+		m.activeEpochCount, m.periodEpochs = max(m.activeEpochCount, float64(len(m.periodEpochs))), map[causal.Epoch]bool{}
 		updateAverage(&m.liveBytesPerSecond, float64(m.periodBytes)/elapsed.Seconds())
 		m.bytesPerCommit, m.periodStartedAt, m.periodBytes, m.periodCommitCount = float64(m.periodBytes)/float64(m.periodCommitCount), m.now, 0, 0
 	}
-	step := max(estimate/16, minResponseDelayStep)
-	if m.now-answered.sentAt-answered.link.comparison.roundTrip < estimate {
+	if m.lastResponseAt = m.now; len(answered.missing) > 0 {
+		return
+	}
+	step := max(m.responseDelay/16, minResponseDelayStep)
+	if m.now-answered.sentAt-answered.link.comparison.roundTrip < m.responseDelay {
 		step = -step
 	}
-	m.responseDelay, m.lastResponseAt = min(max(0, estimate+step), maxResponseDelay), m.now
+	m.responseDelay = min(max(0, m.responseDelay+step), maxResponseDelay)
 }
 
 func (m *Machine) hasLiveTraffic() bool {
 	return m.lastResponseAt > 0 && m.now <= m.lastResponseAt+maxResponseDelay
 }
 
-func (m *Machine) getResponseDelay() time.Duration {
-	if !m.hasLiveTraffic() {
-		return 0
-	}
-	return m.responseDelay
-}
-
 func (m *Machine) isCongested() bool {
-	return m.getResponseDelay() >= minCongestedDelay && m.liveBytesPerSecond > 0
+	return m.hasLiveTraffic() && m.responseDelay >= minCongestedDelay && m.liveBytesPerSecond > 0
 }
 
 func (l *Link) isCongested() bool { return l.isBetweenServers && l.machine.isCongested() }
@@ -92,16 +96,29 @@ func (l *Link) getQueueAllowance() time.Duration {
 	return queueAllowanceFactor * l.machine.responseDelay
 }
 
-// getMinLiveWindow lets a few links fill a congested node's downlink, because the others can have nothing that it lacks.
-func (l *Link) getMinLiveWindow() int {
-	if !l.isCongested() {
-		return 0
+// getCongestedWindow lets a few links fill the downlink, because the others can have nothing that this node lacks.
+func (m *Machine) getCongestedWindow() int {
+	return min(max(int(m.liveBytesPerSecond*congestedWindowDuration.Seconds()), minWindowBytes), maxBufferedBytes)
+}
+
+// limitLiveBatch returns the segments to merge first, and whether they are not all. Neighbours request whole announcements, so
+// each large merge would cause larger responses and merges there. A node that its merges limit takes all, which is cheaper.
+func (m *Machine) limitLiveBatch(segments []*pendingSegment) (_ []*pendingSegment, isLimited bool) {
+	if !m.isCongested() || m.liveApplyDuration >= loadedAnnouncementInterval || !areAllLive(segments) {
+		return segments, false
 	}
-	return min(max(int(l.machine.liveBytesPerSecond*congestedWindowDuration.Seconds()), minWindowBytes), maxBufferedBytes)
+	remainingBytes := int(congestedMergeWindowCount * float64(m.getCongestedWindow()))
+	for index, segment := range segments {
+		if remainingBytes <= 0 {
+			return segments[:index], true
+		}
+		remainingBytes -= len(segment.item)
+	}
+	return segments, false
 }
 
 // getRequestedCommitCount returns the size at which a request on a congested link ends. A larger one would claim commits that
 // other neighbours could send meanwhile, and all later commits would wait for it.
-func (l *Link) getRequestedCommitCount() int64 {
-	return int64(congestedRequestWindowCount * float64(l.getMinLiveWindow()) / l.machine.bytesPerCommit)
+func (m *Machine) getRequestedCommitCount() int64 {
+	return int64(congestedRequestWindowCount * float64(m.getCongestedWindow()) / m.bytesPerCommit)
 }

@@ -129,12 +129,13 @@ const (
 	minResponseDelayStep = 5 * time.Millisecond
 	maxResponseDelay     = 10 * time.Second
 	// A congested round lasts until it has minRoundBytesPerEpoch, of which about 200 are overhead among 100 writers.
-	minRoundBytesPerEpoch = 1536
+	minRoundBytesPerEpoch = 2048
 	maxRoundDuration      = 2 * time.Second
-	// A congested link's window holds what the node receives in congestedWindowDuration, and a request congestedRequestWindowCount of those.
-	congestedWindowDuration     = 150 * time.Millisecond
+	// A congested link's window holds what the node receives in congestedWindowDuration. It has one request at a time, of
+	// congestedRequestWindowCount windows, and a merge takes congestedMergeWindowCount.
+	congestedWindowDuration     = 250 * time.Millisecond
 	congestedRequestWindowCount = 2
-	maxCongestedRequestCount    = 2
+	congestedMergeWindowCount   = 5
 	// A response on such a link is overdue after queueAllowanceFactor times the median delay.
 	queueAllowanceFactor = 3
 	// maxRelayedLiveEpochCount bounds the epochs of a live segment that is relayed. One of more suits only the node that requested it.

@@ -18,12 +18,15 @@ type applyPacer struct {
 }
 
 // paceApplies sets when live traffic is merged next, at the end of an Apply.
-func (m *Machine) paceApplies(startedAt time.Duration) {
+func (m *Machine) paceApplies(startedAt time.Duration, wasLimited bool) {
 	m.lastApplyStartedAt, m.isApplyPaced = startedAt, false
 	if m.nextWideAreaAnnouncementAt == 0 || m.now > m.nextWideAreaAnnouncementAt+loadedAnnouncementInterval && m.getLongRoundDuration() == 0 {
 		return
 	}
 	interval := max(min(liveApplyIntervalFactor*(m.now-startedAt), loadedAnnouncementInterval), m.getLongRoundDuration())
+	if wasLimited {
+		interval = loadedAnnouncementInterval
+	}
 	if m.nextLiveApplyAt, m.isApplyPaced = startedAt+interval, interval >= loadedAnnouncementInterval; m.isApplyPaced {
 		// The commits have waited for the merge, and do not wait again for their announcement.
 		m.nextWideAreaAnnouncementAt = min(m.nextWideAreaAnnouncementAt, m.now)

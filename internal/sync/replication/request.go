@@ -104,7 +104,7 @@ func (m *Machine) requestOffered(link *Link) {
 		m.startImport(link)
 	default:
 		if link.requester.lastRequestAt = m.now; link.isCongested() {
-			ranges, link.requester.mayOffer = link.announcedSets.limitRanges(ranges, link.getRequestedCommitCount())
+			ranges, link.requester.mayOffer = link.announcedSets.limitRanges(ranges, m.getRequestedCommitCount())
 		}
 		m.addRequest(link, ranges).assign(link)
 	}
@@ -118,7 +118,7 @@ func (r *requester) isRequestDue() bool {
 		r.unmerged = r.unmerged[1:]
 	}
 	if r.link.isCongested() && r.link.machine.fetchingBytes == 0 {
-		return len(r.unanswered) < maxCongestedRequestCount
+		return len(r.unanswered) == 0
 	}
 	return len(r.unmerged) == 0 || r.link.receiver.hasBeenFast && !r.link.isBetweenServers ||
 		r.link.machine.isDue(r.lastRequestAt+min((r.lastRequestAt-r.unmerged[0].sentAt)/2, maxBatchDelay)) || r.offersUrgentCommits()

@@ -47,7 +47,10 @@ func (w *window) adjustWindow(sentAtMillis uint64, byteCount int, minTarget time
 }
 
 func (w *window) grantCredit() {
-	freeBytes, windowBytes := maxBufferedBytes-w.link.receiver.bufferedBytes, max(w.windowBytes, w.link.getMinLiveWindow())
+	freeBytes, windowBytes := maxBufferedBytes-w.link.receiver.bufferedBytes, w.windowBytes
+	if w.link.isCongested() {
+		windowBytes = max(windowBytes, w.link.machine.getCongestedWindow())
+	}
 	if freeBytes < windowBytes {
 		// What fills the buffer can be waiting for the oldest request.
 		if oldest := w.link.requester.findOldestRequest(); oldest != nil && len(oldest.segments) == 0 && oldest.id != 0 {
