@@ -138,7 +138,7 @@ func (p *Participant) measureServer(ctx context.Context, options ReturnOptions, 
 }
 
 func (p *Participant) measureServerReturn(ctx context.Context, options ReturnOptions, linkUp time.Time, result *MemberResult) (err error) {
-	stopEdits := p.startEdits(ctx, options.EditRate, linkUp, &result.EditCount, &result.Acknowledgement)
+	stopEdits := p.startEdits(ctx, editLoad{options.EditRate, linkUp, formatShortNote}, &result.EditCount, &result.Acknowledgement)
 	defer func() { err = errors.Join(err, stopEdits()) }()
 	warm, err := p.measureCostAt(ctx, linkUp.Add(-WarmUpDuration/2))
 	if err != nil {
@@ -173,24 +173,33 @@ func (p *Participant) measureLongestStall(ctx context.Context) (longest time.Dur
 	return longest
 }
 
-// startEdits inserts rate rows a second until stop is called, which adds them to editCount, and summarizes those after measuredFrom.
-func (p *Participant) startEdits(ctx context.Context, rate float64, measuredFrom time.Time, editCount *int, summary *measure.Latency) (stop func() error) {
+// editLoad is inserts at a fixed rate. Only those from measuredFrom on are timed.
+type editLoad struct {
+	rate         float64
+	measuredFrom time.Time
+	formatNote   func(index int) string
+}
+
+func formatShortNote(index int) string { return fmt.Sprint("desk entry ", index) }
+
+// startEdits runs load until stop is called, which adds its edits to editCount and sets summary.
+func (p *Participant) startEdits(ctx context.Context, load editLoad, editCount *int, summary *measure.Latency) (stop func() error) {
 	var mutex sync.Mutex
 	var latencies []time.Duration
 	var firstErr error
 	var group sync.WaitGroup
 	scheduleContext, cancel := context.WithCancel(ctx)
 	group.Go(func() {
-		measure.RunOpenLoop(scheduleContext, rate, func(index int, scheduled time.Time) {
+		measure.RunOpenLoop(scheduleContext, load.rate, func(index int, scheduled time.Time) {
 			patient := workload.DrawSkewed(rand.New(rand.NewPCG(uint64(p.ClinicIndex), uint64(index))), 100_000, 0.8)
-			err := client.WriteRow(ctx, p.database, insertNoteStatement, patient, fmt.Sprint("desk entry ", index))
+			err := client.WriteRow(ctx, p.database, insertNoteStatement, patient, load.formatNote(index))
 			latency := time.Since(scheduled)
 			mutex.Lock()
 			defer mutex.Unlock()
 			if firstErr = cmp.Or(firstErr, err); err != nil {
 				return
 			}
-			if *editCount++; scheduled.After(measuredFrom) {
+			if *editCount++; scheduled.After(load.measuredFrom) {
 				latencies = append(latencies, latency)
 			}
 		})

@@ -3,6 +3,7 @@ package fleetreturn
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"fmt"
 	"strconv"
 	"strings"
@@ -40,6 +41,9 @@ type SteadyResult struct {
 	Acknowledgement measure.Latency `json:"acknowledgement"`
 	Cost
 }
+
+// formatRandomNote makes an edit cost about 36 bytes on a link, as one of a clinic's rows does. A short note costs under 10.
+func formatRandomNote(int) string { return rand.Text() + rand.Text()[:12] }
 
 // agreeOnSteadyStart returns the same time on every server.
 func (p *Participant) agreeOnSteadyStart(ctx context.Context) (time.Time, error) {
@@ -89,7 +93,7 @@ func (p *Participant) runSteadyStage(ctx context.Context, stage *SteadyResult, e
 		return err
 	}
 	startedAt := time.Now()
-	stopEdits := p.startEdits(ctx, stage.EditRate, startedAt, &result.EditCount, &stage.Acknowledgement)
+	stopEdits := p.startEdits(ctx, editLoad{stage.EditRate, startedAt, formatRandomNote}, &result.EditCount, &stage.Acknowledgement)
 	sleepErr := concurrent.Sleep(ctx, time.Until(end))
 	final, statusErr := p.Node.GetClient().GetStatus(ctx)
 	stage.Cost, costErr = p.measureCost(ctx, earlier)
