@@ -203,7 +203,9 @@ func (m *Machine) reassignRequests() {
 			abandoned[pending] = true
 		}
 	}
-	if len(abandoned) > 0 {
+	if len(abandoned) > 0 && m.reopenDependents(abandoned) {
+		m.mayHaveUnassigned = true
+	} else if len(abandoned) > 0 {
 		m.abandonRequests(func(pending *request) bool { return abandoned[pending] }, false)
 	}
 	m.nextReassignmentAt = m.now + reassignmentInterval

@@ -115,6 +115,17 @@ func (f *Fleet) keepDialling(from, to int, isPreferred bool) bool {
 	return !d.isFailed
 }
 
+// BreakLink cuts the connection that one server has dialled to another, if there is one. With isSilent, neither side is told.
+func (f *Fleet) BreakLink(from, to int, isSilent bool) {
+	switch d := f.dialers[from].byServer[to]; {
+	case d == nil || d.end == nil:
+	case isSilent:
+		d.end.Drop()
+	default:
+		d.end.Cut()
+	}
+}
+
 func (f *Fleet) closeLink(index int, end *replicationtest.End) {
 	if node := f.nodes[index]; end != nil {
 		node.Step(func() { node.Machine.Abort(end.Link, errLinkReplaced) })

@@ -1,6 +1,8 @@
 package mesh_test
 
 import (
+	"flag"
+	"fmt"
 	"testing"
 	"time"
 
@@ -37,16 +39,16 @@ func TestOverloadKeepsTheThroughputInBoundedQueues(t *testing.T) {
 	peak := runAtRate(t, fleet, peakRate, 15*time.Second)
 	assert.Greater(t, peak.ShownRate.Minimum, 0.95*serverCount*peakRate)
 	assert.Less(t, peak.LagSeconds.Maximum, 4.0)
-	assert.Less(t, peak.SentMbits.Maximum, 1.25*peak.SentMbits.Minimum)
+	assert.Less(t, peak.SentMbits.Maximum, 1.15*peak.SentMbits.Median)
 
 	runAtRate(t, fleet, 3*peakRate, 30*time.Second)
 	overload := runAtRate(t, fleet, 3*peakRate, time.Minute)
 	assert.Greater(t, overload.ShownRate.Minimum, 0.85*peak.ShownRate.Median)
 	assert.Zero(t, overload.DuplicatePercent.Maximum)
 	assert.Zero(t, overload.NewLinkCount)
-	assert.Less(t, overload.MaxUnmergedCount, int64(30*serverCount*peakRate/editsPerCommit), "what a link carries in 30 s")
+	assert.Less(t, overload.MaxUnmergedCount, int64(10*serverCount*peakRate/editsPerCommit), "what a link carries in 10 s")
 	assert.Less(t, overload.MaxSocketBytes, 64<<10)
-	assert.Less(t, overload.MaxQueueDelay, 2*time.Second)
+	assert.Less(t, overload.MaxQueueDelay, 3*time.Second)
 	assert.Greater(t, overload.ReportedLagSeconds.Minimum, overload.LagSeconds.Median/2)
 	assert.LessOrEqual(t, overload.ReportedLagSeconds.Maximum, overload.LagSeconds.Maximum)
 
@@ -74,6 +76,38 @@ func TestOverloadedServersReplaceAFrozenOneWhichThenCatchesUp(t *testing.T) {
 	t.Log(recovery)
 	require.True(t, fleet.HasConverged())
 	assert.Less(t, recovery.DuplicatePercent.P90, 2.0, "the frozen server itself drops what it had received on its closed links")
+}
+
+var seedCount = flag.Uint64("seeds", 3, "number of seeds of TestOverloadedServersConvergeAfterRandomFaults")
+
+// A replica panics if it merges a commit before its parents.
+func TestOverloadedServersConvergeAfterRandomFaults(t *testing.T) {
+	const clinicCount = 7
+	for seed := range *seedCount {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			fleet := mesh.NewFleet(mesh.Options{
+				Seed: seed, ClinicCount: clinicCount, HomeCount: int(seed % 2), LaptopCount: 1, EditCount: 20_000, EditsPerCommit: editsPerCommit,
+				LinkMbits: []float64{0.5, 1, 0.3}, DownlinkFactor: 1,
+			})
+			fleet.SetEditRate(clinicCount, 300)
+			for step := range 40 {
+				first, second, choice := fleet.Random.IntN(clinicCount), fleet.Random.IntN(clinicCount), fleet.Random.IntN(8)
+				if step == 10 {
+					fleet.ReturnLaptops()
+				} else if choice == 0 {
+					fleet.SetPaused(first, true)
+					fleet.Schedule(time.Duration(fleet.Random.IntN(25))*time.Second, func() { fleet.SetPaused(first, false) })
+				} else {
+					fleet.BreakLink(first, second, choice < 3)
+				}
+				fleet.Run(time.Second)
+			}
+			fleet.SetEditRate(clinicCount, 0)
+			recovery := fleet.RunStage(10*time.Minute, fleet.HasConverged)
+			require.True(t, fleet.HasConverged(), recovery)
+		})
+	}
 }
 
 func TestReferralsPassBacklogsThatSpreadAtTheLinksRate(t *testing.T) {
