@@ -55,9 +55,10 @@ A node offers a large segment to its neighbours before it has merged it, so it c
 But a gated feature need not change the segment's encoding, and the version would then have to follow ancestry, which the encoder does not know.
 Instead **a peer of version 5 gets no Offer**. It reads those commits from the log after the merge. That costs the pipelining from new nodes to old ones, only during an upgrade; I did not measure it.
 
-Nothing in this release writes a new encoding, so none was added. The first that does should work as follows:
+The first gated feature bore this out: ranking by wall time is a new mark in a segment of version 3, which release 5 would decode and misread. It took one of the two free mark subjects, so typed
+annotations have no user yet, and were not built. They should work as follows:
 
-- All 8 bits of the annotation's write code are used, and so are 30 of the 32 reserved mark subjects. But priority 3 is only an escape outside the annotation, so it is free inside. Let it mean that a second
+- All 8 bits of the annotation's write code are used, and so are 31 of the 32 reserved mark subjects. But priority 3 is only an escape outside the annotation, so it is free inside. Let it mean that a second
   code byte follows, with the real priority and a flag for *typed annotations*: a length, then `protowire` fields. Writes without them keep their canonical bytes, and so their hashes.
 - A node keeps unknown typed fields, since they are hashed, but must never be sent one that changes a merge. So each such type is gated by `View.RequireClusterVersion`.
 - The encoder writes segment version 4, and the next chunk version of a state sync, only for a segment or chunk that has one. Old commits then still travel to an old peer in version 3.
