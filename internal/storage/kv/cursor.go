@@ -34,6 +34,7 @@ type PebbleCursor struct {
 	UsesRowCache bool
 	cachedRow    []byte
 	charge       lookupCharge
+	stepCount    int
 	Reader       pebble.Reader
 	Target       Space
 	Keys         KeyRange // optional bounds within the space
@@ -90,7 +91,17 @@ func (c *PebbleCursor) SeekBelow(key []byte) bool {
 	return c.Open() && c.RecordError(c.Iterator.SeekLT(c.FullKey))
 }
 
-func (c *PebbleCursor) Next() bool     { return c.RecordError(c.Iterator.Next()) }
+// maxSkippingStepCount is the number of a cursor's steps that seek past the overwritten versions of a key, of which a memtable can
+// hold thousands. Such a step costs a third more, and a longer scan amortizes the versions (journal/scan-of-hot-rows.md).
+const maxSkippingStepCount = 16 << 10
+
+func (c *PebbleCursor) Next() bool {
+	if c.stepCount++; c.stepCount <= maxSkippingStepCount {
+		return c.RecordError(c.Iterator.NextPrefix()) // a key is its own prefix
+	}
+	return c.RecordError(c.Iterator.Next())
+}
+
 func (c *PebbleCursor) Previous() bool { return c.RecordError(c.Iterator.Prev()) }
 func (c *PebbleCursor) GetKey() []byte { return c.Iterator.Key()[SpacePrefixLength:] }
 

@@ -2,6 +2,7 @@ package kv
 
 import (
 	"fmt"
+	"log/slog"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -51,4 +52,59 @@ func TestAscendingSeeksStepOverEachDeletionOnce(t *testing.T) {
 	require.False(t, overlay.Next())
 	requireSeek(deletedCount, deletedCount+1)
 	requireSeek(0, 0)
+}
+
+// Pebble keeps each overwritten version in the memtable, and in tables while a snapshot needs it.
+func TestScanSkipsOverwrittenVersions(t *testing.T) {
+	database, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem()})
+	require.NoError(t, err)
+	defer database.Close()
+	const versionCount = 1000
+	target, keys := GetRowSpace(1), []string{"a", "a\x00", "a\x00\x00", "b"}
+	for version := range versionCount {
+		for _, key := range keys {
+			require.NoError(t, database.Set(target.GetKey([]byte(key)), fmt.Append(nil, key, version), pebble.NoSync))
+		}
+		if version == versionCount/2 {
+			require.NoError(t, database.Flush())
+		}
+	}
+	rows := NewPebbleCursor(database, target)
+	defer rows.Close()
+	var values, expectedValues []string
+	for valid := rows.Seek(nil); valid; valid = rows.Next() {
+		values = append(values, string(rows.GetValue()))
+	}
+	for _, key := range keys {
+		expectedValues = append(expectedValues, fmt.Sprint(key, versionCount-1))
+	}
+	require.Equal(t, expectedValues, values)
+	require.LessOrEqual(t, rows.Iterator.Stats().ForwardStepCount[pebble.InternalIterCall], 2*len(keys))
+
+	require.True(t, rows.SeekBelow([]byte("a\x00")) && rows.Next(), "a change of direction")
+	require.Equal(t, expectedValues[1], string(rows.GetValue()))
+}
+
+func BenchmarkScan(b *testing.B) {
+	for _, levelCount := range []int{1, 2} {
+		b.Run(fmt.Sprint("versions=", levelCount), func(b *testing.B) {
+			database, err := pebble.Open("", newPebbleOptions(Options{FileSystem: vfs.NewMem(), Logger: slog.Default(), CacheBytes: 64 << 20}))
+			require.NoError(b, err)
+			defer database.Close()
+			target := GetRowSpace(1)
+			for range levelCount {
+				for index := range uint64(50_000) {
+					require.NoError(b, database.Set(target.GetKey(EncodeNumbers(index)), make([]byte, 100), pebble.NoSync))
+				}
+				require.NoError(b, database.Flush())
+			}
+			for b.Loop() {
+				rows := NewPebbleCursor(database, target)
+				for valid := rows.Seek(nil); valid; valid = rows.Next() {
+					rows.GetValue()
+				}
+				require.NoError(b, rows.Close())
+			}
+		})
+	}
 }

@@ -18,45 +18,60 @@ const (
 )
 
 // compactionPlan compacts the ranges of one kind of space in which a collection has freed enough. A compaction rewrites
-// the files at both ends of its range in every level, so it combines ranges that are close.
+// the files at both ends of its range in every level, so the plan defers the ranges, and combines those that are close.
 type compactionPlan struct {
-	database     *kv.DB
-	kind         byte
-	lower, upper []byte // of the pending range, or nil
+	database *kv.DB
+	kind     byte
+	// pending is in the order of the collection's tables, which is not that of their keys.
+	pending []KeyRange
+	// pendingBytes is the sum of their obsoleteBytes, which exceeds what the collection has written in them.
+	pendingBytes uint64
 }
 
-// addRange takes a range of Pebble keys that overlaps no earlier one.
-func (p *compactionPlan) addRange(ctx context.Context, lower, upper []byte, obsoleteBytes int) (err error) {
-	exceedsBytes := func(lower, upper []byte, limit uint64) bool {
-		var byteCount uint64
-		if err == nil {
-			byteCount, err = p.database.EstimateDiskUsage(lower, upper)
-		}
-		return byteCount > limit
+// addRange takes a range of Pebble keys that overlaps no earlier one. It compacts only if the disk needs the space.
+func (p *compactionPlan) addRange(ctx context.Context, keys KeyRange, obsoleteBytes int) error {
+	if obsoleteBytes == 0 {
+		return nil
 	}
-	if obsoleteBytes == 0 || exceedsBytes([]byte{p.kind}, []byte{p.kind + 1}, smallCompactionBytes) &&
-		exceedsBytes(lower, upper, maxCompactionRatio*uint64(obsoleteBytes)) {
+	kindBytes, err := p.database.EstimateDiskUsage([]byte{p.kind}, []byte{p.kind + 1})
+	rangeBytes, rangeErr := p.database.EstimateDiskUsage(keys.Lower, keys.Upper)
+	if err = errors.Join(err, rangeErr); err != nil || kindBytes > smallCompactionBytes && rangeBytes > maxCompactionRatio*uint64(obsoleteBytes) {
 		return err
 	}
-	if p.lower != nil {
-		bounds := [][]byte{p.lower, p.upper, lower, upper}
-		slices.SortFunc(bounds, bytes.Compare)
-		if !exceedsBytes(bounds[1], bounds[2], smallCompactionBytes) && !exceedsBytes(bounds[0], bounds[3], p.database.Disk.GetCompactionBytes()) {
-			p.lower, p.upper = bounds[0], bounds[3]
-			return err
-		}
-		err = p.compactPending(ctx)
+	if p.pending, p.pendingBytes = append(p.pending, keys), p.pendingBytes+uint64(obsoleteBytes); p.pendingBytes > p.database.Disk.GetCompactionBytes() {
+		return p.compactPending(ctx)
 	}
-	p.lower, p.upper = lower, upper
+	return nil
+}
+
+func (p *compactionPlan) compactPending(ctx context.Context) error {
+	ranges, err := p.takeCombinedRanges()
+	for index := 0; index < len(ranges) && err == nil; index++ {
+		err = p.database.CompactRange(ctx, ranges[index].Lower, ranges[index].Upper)
+	}
 	return err
 }
 
-func (p *compactionPlan) compactPending(ctx context.Context) (err error) {
-	if p.lower != nil {
-		err = p.database.CompactRange(ctx, p.lower, p.upper)
+// takeCombinedRanges removes the pending ranges, and returns the range of each of their compactions, in key order.
+func (p *compactionPlan) takeCombinedRanges() (combined []KeyRange, _ error) {
+	ranges := p.pending
+	p.pending, p.pendingBytes = nil, 0
+	slices.SortFunc(ranges, func(a, b KeyRange) int { return bytes.Compare(a.Lower, b.Lower) })
+	for _, next := range ranges {
+		if len(combined) > 0 {
+			last := &combined[len(combined)-1]
+			gapBytes, err := p.database.EstimateDiskUsage(last.Upper, next.Lower)
+			totalBytes, totalErr := p.database.EstimateDiskUsage(last.Lower, next.Upper)
+			if err = errors.Join(err, totalErr); err != nil {
+				return nil, err
+			} else if gapBytes <= smallCompactionBytes && totalBytes <= p.database.Disk.GetCompactionBytes() {
+				last.Upper = next.Upper
+				continue
+			}
+		}
+		combined = append(combined, next)
 	}
-	p.lower = nil
-	return err
+	return combined, nil
 }
 
 // compactLog returns the space of the trimmed log. That first flushes the memtable to a table that spans the log and the

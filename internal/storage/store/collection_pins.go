@@ -2,7 +2,7 @@ package store
 
 import (
 	"cmp"
-	"maps"
+	"context"
 
 	"meshdb/internal/model/cascade"
 	"meshdb/internal/model/causal"
@@ -25,6 +25,8 @@ type tombstonePins struct {
 	catalog     *schema.Catalog
 	conflictLog *conflictLogEntry
 	rows        pinnedRows
+	// ruleHash is the sum of the hashes of the rules that rows were computed from.
+	ruleHash uint64
 	// keptTombstones holds, by table, the deleted rows whose expired deletion stays with an unexpired record.
 	keptTombstones map[commit.TableID][]merge.RowID
 }
@@ -41,31 +43,48 @@ func (p *tombstonePins) contains(table commit.TableID, key []byte) bool {
 	return p.rows[derive.RowID{Table: table, Key: string(key)}]
 }
 
-// update adds the pins of view. It scans all conflicts only the first time and after a schema change. The pins of a conflict that
-// closes meanwhile last until the next collection.
-func (p *tombstonePins) update(view *View) (err error) {
-	rules, isIncremental := pinRules{}, false
-	if p.catalog == view.GetCatalog() {
-		isIncremental, err = view.scanOpenedConflicts(p.conflictLog, rules.addConflict)
+// isCurrent reports whether the pins cover the conflicts of view. It reads only those that have opened since the last update.
+func (p *tombstonePins) isCurrent(view *View) (bool, error) {
+	rules, isIncremental, err := p.listOpenedRules(view)
+	if err != nil || !isIncremental || len(rules) > 0 {
+		return false, err
 	}
-	if !isIncremental {
-		for _, table := range view.GetCatalog().Tables {
-			err = cmp.Or(err, view.ScanConflicts(table, rules.addConflict), rules.addUnlistedOrphans(view, table))
-			for _, id := range p.keptTombstones[table.ID] {
-				rules = append(rules, pinRule{table: table, row: id})
-			}
+	p.conflictLog = view.conflictLog
+	return true, nil
+}
+
+// listOpenedRules returns the rules of the conflicts that have opened since the last update. isComplete is false before
+// the first update and after a schema change.
+func (p *tombstonePins) listOpenedRules(view *View) (rules pinRules, isComplete bool, err error) {
+	if p.catalog == view.GetCatalog() {
+		isComplete, err = view.scanOpenedConflicts(p.conflictLog, rules.addConflict)
+	}
+	return rules, isComplete, err
+}
+
+func (p *tombstonePins) listAllRules(view *View) (rules pinRules, err error) {
+	for _, table := range view.GetCatalog().Tables {
+		err = cmp.Or(err, view.ScanConflicts(table, rules.addConflict), rules.addUnlistedOrphans(view, table))
+		for _, id := range p.keptTombstones[table.ID] {
+			rules = append(rules, pinRule{table: table, row: id})
 		}
+	}
+	return rules, err
+}
+
+// update adds the pins of view. It takes time in proportion to the pinned rows and their tables, so its caller does not hold
+// the merge lock. The pins of a conflict that closes meanwhile last until the next collection.
+func (p *tombstonePins) update(ctx context.Context, view *View) error {
+	rules, isIncremental, err := p.listOpenedRules(view)
+	if err == nil && !isIncremental {
+		p.rows, p.ruleHash = pinnedRows{}, 0
+		rules, err = p.listAllRules(view)
 	}
 	if p.catalog, p.conflictLog = view.GetCatalog(), view.conflictLog; err != nil || isIncremental && len(rules) == 0 {
 		return err
 	}
-	rows, err := findPinnedRows(view, rules)
-	if isIncremental {
-		maps.Copy(p.rows, rows)
-	} else {
-		p.rows = rows
-	}
-	return err
+	p.ruleHash += rules.sumHashes()
+	return p.rows.addReachableRows(ctx, view, rules)
 }
 
 // pinRules is in the order of the conflicts, in which their rows are fastest to read.
@@ -126,11 +145,11 @@ func wasOrphanAtDrop(parents *RowReaders, key *schema.ForeignKey, child *merge.R
 	return err == nil && (record.SelectLastRow().IsShown() || len(record.Versions) == 0 || record.Versions[0].Clock <= key.DropClock), err
 }
 
-// findPinnedRows returns the rows that restoring the conflicts of rules would reach.
-func findPinnedRows(view *View, rules pinRules) (pinnedRows, error) {
-	rows, readers := pinnedRows{}, view.NewRowReaders()
+// addReachableRows adds the rows that restoring the conflicts of rules would reach.
+func (p pinnedRows) addReachableRows(ctx context.Context, view *View, rules pinRules) error {
+	readers := view.NewRowReaders()
 	defer readers.Close()
-	restoration := cascade.NewRestoration(readers, rows)
+	restoration := cascade.NewRestoration(cancelableReaders{readers, ctx}, p)
 	restoration.ReturnsAllChildren = true
 	for _, rule := range rules {
 		if rule.foreignKey != nil {
@@ -141,10 +160,23 @@ func findPinnedRows(view *View, rules pinRules) (pinnedRows, error) {
 	}
 	for _, table := range derive.ListTables(view.GetCatalog()) {
 		if err := pinChildrenOfSuppressedRows(restoration, readers, table); err != nil {
-			return nil, err
+			return err
 		}
 	}
-	return rows, restoration.Run()
+	return restoration.Run()
+}
+
+// cancelableReaders ends a restoration when ctx ends.
+type cancelableReaders struct {
+	*RowReaders
+	ctx context.Context
+}
+
+func (r cancelableReaders) CopyRecord(table commit.TableID, birthKey []byte) (*merge.Record, error) {
+	if err := r.ctx.Err(); err != nil {
+		return nil, err
+	}
+	return r.RowReaders.CopyRecord(table, birthKey)
 }
 
 // pinChildrenOfSuppressedRows adds to restoration the children of the removals that suppress rows of table.

@@ -20,6 +20,6 @@ func (p *tombstonePins) UpdateForTest(t *testing.T, source *Store) (openedCount 
 		require.NoError(t, err)
 		require.True(t, isComplete && p.catalog == view.GetCatalog())
 	}
-	require.NoError(t, p.update(view))
+	require.NoError(t, p.update(t.Context(), view))
 	return openedCount, maps.Clone(p.rows)
 }

@@ -79,6 +79,8 @@ type Options struct {
 	// BeforeInstall is called by each merge job between computing its writes and installing them. The
 	// function can make small local commits.
 	BeforeInstall func()
+	// BeforePinUpdate is called each time that a collection computes which rows its open conflicts need. The function can merge.
+	BeforePinUpdate func()
 	// SaveChanges lets the change feed of a scoped store continue across downloads. It can be nil.
 	SaveChanges ChangeSaver
 	// DisableBackgroundWork leaves SealLog, RecordArrivals and MaintainLookupCaches to the caller, and all of a join to ApplySnapshot.
@@ -123,6 +125,9 @@ func (o Options) withDefaults() Options {
 	}
 	if o.BeforePrune == nil {
 		o.BeforePrune = func(context.Context, *causal.CommitSet) {}
+	}
+	if o.BeforePinUpdate == nil {
+		o.BeforePinUpdate = func() {}
 	}
 	if o.BeforeInstall == nil {
 		o.BeforeInstall = func() {}

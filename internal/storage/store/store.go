@@ -43,6 +43,8 @@ type Store struct {
 	clusterVersion        atomic.Pointer[clusterVersionEntry]
 
 	collectionLock, mergeLock, writeLock lock
+	// lastPins is guarded by collectionLock.
+	lastPins pinFingerprint
 	// exclusiveGate is held for writing by an exclusive transaction, and for reading by other small commits.
 	exclusiveGate sync.RWMutex
 	// reservedRows is set while a transaction of BeginRetry runs.

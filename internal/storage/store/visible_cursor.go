@@ -71,10 +71,15 @@ func (c *visibleCursor) appendBoundary(buffer []byte, isAfter bool) []byte {
 }
 
 func (c *visibleCursor) stepOnce() pebble.IterValidityState {
-	if c.isReverse {
+	switch {
+	case c.isReverse:
 		return c.Iterator.PrevWithLimit(c.limit)
+	case c.limit != nil:
+		return c.Iterator.NextWithLimit(c.limit)
+	case c.Next(): // which skips overwritten versions, but takes no limit
+		return pebble.IterValid
 	}
-	return c.Iterator.NextWithLimit(c.limit)
+	return pebble.IterExhausted
 }
 
 func (c *visibleCursor) seekPastRanges(position []byte) (state pebble.IterValidityState) {
