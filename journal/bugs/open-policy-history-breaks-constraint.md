@@ -16,4 +16,4 @@ The steps that concern the row, read from the full history:
 
 **Attempts.** None; there was no time. Both functions could ignore pending terms. A `restore` of the row after a revert of the drop must then still return the right total.
 
-**Test.** `TestOpenConstraintHistoryStillFails`.
+**Test.** The last scenario of `documented_limits` has these steps and the needless conflict. It replaces the seed, whose history takes another course in later builds.

@@ -80,14 +80,6 @@ func TestOpenPolicyHistoriesStillFail(t *testing.T) {
 	}
 }
 
-// TestOpenConstraintHistoryStillFails replays the history of journal/bugs/open-policy-history-breaks-constraint.md, which is expected to fail.
-func TestOpenConstraintHistoryStillFails(t *testing.T) {
-	t.Parallel()
-	recorder := &failureRecorder{TB: t}
-	recorder.runWithCleanups(func() { runWorkload(recorder, 40067, workload.Policies) })
-	require.Contains(t, recorder.output.String(), "breaks a constraint", "seed 40067 breaks no constraint; if its bug is fixed, make it a regression seed")
-}
-
 // TestPolicyRegressions replays histories of TestPolicyHistories that have failed.
 func TestPolicyRegressions(t *testing.T) {
 	t.Parallel()
