@@ -109,7 +109,7 @@ lint-scripts: node-modules
 	cd test/mysql/testdata/python && flake8
 	cd test/knownbugs/testdata && flake8
 	flake8 --max-line-length 140 experiments
-	mypy --strict --cache-dir /dev/null experiments/fleet experiments/applications experiments/promise-audit
+	mypy --strict --cache-dir /dev/null experiments/fleet experiments/applications experiments/promise-audit experiments/undo-records
 	shellcheck .ci/run deploy/debian/*.sh experiments/*/*.sh
 
 # Writes an archive for each platform, a Debian package for each Linux one, and their checksums, to dist/. Without cgo, they need no C library.
