@@ -78,7 +78,7 @@ func TestConsoleWorksThroughAReviewList(t *testing.T) {
 	b.requireText(".review", "visits #6 (sprain) refers to patients #420 (Ann)", "root on clinic")
 	b.clickElement(".review button", "Move")
 	b.typeText("value0", "5\n")
-	b.requireText("dialog", "Nothing was saved: patients has no row with this key")
+	b.requireText("dialog", "Nothing was saved: patients has no row with this key", "patients #5: this row is deleted, or does not exist")
 	b.typeText("value0", "396420")
 	b.confirmDialog("To patients #396420 (Bea)")
 	b.requireText(".review", "1 newer row to review", "visits #7 (wheeze)")

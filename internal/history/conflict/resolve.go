@@ -190,7 +190,7 @@ func (r *resolution) checkRevision(open *openConflict) error {
 		expected, _, _ = strings.Cut(expected, revisionSeparator)
 	}
 	if err == nil && revision != expected {
-		return history.NewError(history.ErrRefused, "conflict %s has changed since it was listed; list it again", open.getID())
+		return history.NewError(history.ErrRefused, "conflict %s has changed since it was listed: another value or edit has arrived; list it again", open.getID())
 	}
 	return err
 }

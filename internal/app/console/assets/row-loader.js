@@ -7,6 +7,7 @@ import { getRowParameters } from './records.js';
 /**
  * @typedef {object} RowDescription
  * @property {[string, Scalar][]} values In column order. A deleted row has its last values.
+ * @property {boolean} isShown
  * @property {string} label Such as a patient's name. It can be empty.
  * @property {string} title The table, the key and the label.
  */
@@ -55,7 +56,7 @@ export function describeRow(row, tables) {
     .map(({ name }) => cells.get(name)).filter(Boolean).slice(0, maxLabelColumnCount).join(' ');
   const label = text.length > maxLabelLength ? `${text.slice(0, maxLabelLength)}…` : text;
   return {
-    database: row.database, table_name: row.table_name, row_key: row.row_key, row_id: row.row_id, label,
+    database: row.database, table_name: row.table_name, row_key: row.row_key, row_id: row.row_id, isShown: Boolean(row.values), label,
     title: label ? `${formatRowName(row)} (${label})` : formatRowName(row),
     values: columns.map(({ name }) => [name, cells.get(name) ?? null]),
   };

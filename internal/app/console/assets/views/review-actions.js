@@ -44,7 +44,11 @@ export function renderMoveButton(row, tables, loadRow) {
   const columns = references[0].columns.flatMap((columnName) => table.columns.filter(({ name }) => name === columnName));
   return renderButton('Move…', () => {
     const target = createElement('p');
-    const showTarget = () => setContent(target, 'To ', renderLabelledRowLink({ ...row.parent, row_id: undefined, row_key: inputs.map(({ value }) => value) }, loadRow));
+    function showTarget() {
+      const [parent, warning] = [{ ...row.parent, row_id: undefined, row_key: inputs.map(({ value }) => value) }, createElement('strong')];
+      setContent(target, 'To ', renderLabelledRowLink(parent, loadRow), warning);
+      loadRow(parent).then(({ isShown }) => isShown || setContent(warning, ': this row is deleted, or does not exist'));
+    }
     /** @type {HTMLInputElement[]} */
     const inputs = columns.map((_, index) => createElement('input', { name: `value${index}`, required: true, oninput: showTarget }));
     confirmAction({
