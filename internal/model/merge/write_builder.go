@@ -84,6 +84,7 @@ func (b *writeBuilder) addInsertedValues(values []value.Value) {
 }
 
 func (b *writeBuilder) addUpdate(before, after []value.Value) {
+	shown := before
 	if b.row.HasCollision(b.table) {
 		b.requiredTags = b.row.GetTags()
 	}
@@ -111,6 +112,9 @@ func (b *writeBuilder) addUpdate(before, after []value.Value) {
 		if isAssigned || !b.repeatUnfitValue(column, after[position]) {
 			write := b.addWrite(column.ID, after[position])
 			write.IsComputed = isAssigned && b.isComputed(position)
+			if b.isBackfill(position) && bytes.Equal(shown[position], after[position]) { // it must not hide a concurrent edit
+				write.Priority, write.IsComputed = commit.Derived, false
+			}
 			if b.markSeenInsert(column); !isAssigned {
 				b.inheritAnnotation(write, column, before, after)
 			}

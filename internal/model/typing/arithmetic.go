@@ -154,6 +154,12 @@ func (a *arithmetic) IsNullable(ctx *sql.Context) bool {
 	return a.isDivision() || a.Expression.IsNullable(ctx)
 }
 
+// IsAdditive reports whether operand is the sum or the difference of its two children.
+func IsAdditive(operand sql.Expression) bool {
+	computed, isArithmetic := operand.(*arithmetic)
+	return isArithmetic && (computed.operator == "+" || computed.operator == "-")
+}
+
 func (a *arithmetic) isDivision() bool {
 	return a.operator == sqlparser.DivStr || a.operator == sqlparser.IntDivStr || a.operator == sqlparser.ModStr
 }

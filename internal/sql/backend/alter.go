@@ -155,7 +155,6 @@ func (a alteration) addColumn(node *plan.AddColumn) error {
 	if err := a.apply(schema.AddColumn(a.table.ID, definition, defineOrder(node.Order(a.ctx)), fill)); err != nil {
 		return err
 	}
-	getTransaction(a.ctx).readNumbers.recordAddedColumn(a.table.ID)
 	return a.promoteToPrimaryKey(node.Column())
 }
 

@@ -63,7 +63,6 @@ func (e *editor) newWriter(ctx *sql.Context) (rowWriter, error) {
 		e.savepoint, e.hasWritten = getTransaction(ctx).CreateSavepoint(), true
 	}
 	source, err := getTransaction(ctx).openForWrite(ctx, e.table.branchName)
-	getTransaction(ctx).recordEditedTable(e.table.definition.ID)
 	statement := &getTransaction(ctx).Statement
 	return rowWriter{
 		rowLocker: newRowLocker(ctx, source), target: e.table, checksForeignKeys: checksForeignKeys(ctx),
@@ -136,8 +135,8 @@ func (e *editor) writeRow(ctx *sql.Context, writer rowWriter, event string, oldR
 	if transaction.Statement.RowCounts.addWrite(before, after); before == nil {
 		transaction.markCopied(writer.source, e.table.definition, after)
 	}
-	if transaction.markComputed(writer.source, e.table.definition, before, after); transaction.Statement.FireTriggers == nil {
-		return nil
+	if err := transaction.markComputed(writer.source, e.table, before, after); err != nil || transaction.Statement.FireTriggers == nil {
+		return err
 	}
 	newRow, err := e.table.decodeRow(ctx, after)
 	if err != nil {

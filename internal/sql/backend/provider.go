@@ -46,8 +46,6 @@ type Provider struct {
 	// unlockCount counts the releases of WRITE locks, and hiddenTables has a key for each table that is under one.
 	unlockCount  atomic.Uint64
 	hiddenTables sync.Map
-
-	nodeReads sync.Map // commit.TableID to *nodeReads
 }
 
 var _ sql.CollatedDatabaseProvider = (*Provider)(nil)

@@ -79,6 +79,7 @@ func (w rowWriter) deleteRow(table *schema.Table, before []value.Value) error {
 			return err
 		}
 	}
+	w.source.hasDeletedRows = true
 	if err := w.source.Delete(table, table.AppendKey(nil, table.Primary, before)); err != nil {
 		return err
 	}

@@ -29,9 +29,6 @@ func (t *table) openScan(ctx *sql.Context, lookup sql.IndexLookup) (_ sql.RowIte
 	if err != nil {
 		return nil, err
 	}
-	if t.past == nil {
-		scan.recordRead()
-	}
 	if lookup.IsEmptyRange {
 		return scan, nil
 	} else if lookup.IsEmpty() {
@@ -63,11 +60,10 @@ type Scan struct {
 	index       *schema.Index
 	transaction *Transaction
 	source      *source
-	reads       *tableReads // nil unless the session must remember the returned rows
-	locks       *scanLocks  // nil unless the scan locks rows
-	isSearch    bool        // of an UPDATE or DELETE
-	node        sql.Node    // nil unless OpenScan has opened the scan
-	prefix      sql.Row     // the enclosing query's row, with which each row of a subquery starts
+	locks       *scanLocks // nil unless the scan locks rows
+	isSearch    bool       // of an UPDATE or DELETE
+	node        sql.Node   // nil unless OpenScan has opened the scan
+	prefix      sql.Row    // the enclosing query's row, with which each row of a subquery starts
 
 	// condition is nil if every row is returned. It needs only the columns in testedColumns.
 	condition                      sql.Expression
@@ -175,7 +171,7 @@ func (s *Scan) Next(ctx *sql.Context) (sql.Row, error) {
 			continue
 		}
 		s.unansweredTable = nil
-		if s.transaction.readNumbers.addRow(s.reads, key); s.cursor != nil && s.cursor.tracked != nil {
+		if s.cursor != nil && s.cursor.tracked != nil {
 			s.cursor.tracked.read.AddMatchedRow(key)
 		}
 		return row, nil

@@ -126,18 +126,8 @@ type Statement struct {
 	readsViewWithoutDefiner bool
 	// unionViewQueries has the query of each view that the statement has resolved, if its text contains UNION.
 	unionViewQueries []string
-	// TraceValues sets computedColumns, which the statement computes from their previous values, and assignsVariables.
-	computedColumns   columnSet
-	assignsVariables  bool
-	backfilledColumns columnSet // see traceBackfills
-	// functionBackfills count as backfilledColumns once hasFunctionRead says that a stored function has read a replicated table.
-	functionBackfills columnSet
-	hasFunctionRead   bool
-	pooledColumns     columnSet // those that get a constant, and that another session has read in some row
-	// functionColumns holds the columns that are assigned the result of a stored function.
-	functionColumns columnSet
-	// hasFunctionTotal is true once a stored function of the statement has counted or summed rows of editedTables.
-	hasFunctionTotal bool
+	// TraceValues sets computedColumns, whose expressions have an input, and assignedAddedColumns.
+	computedColumns, assignedAddedColumns columnSet
 	// copySources has, by the table of an INSERT, the one that TraceCopies found.
 	copySources map[commit.TableID]commit.TableID
 	// droppedTables lists those of DROP TABLE.
@@ -162,6 +152,8 @@ type Transaction struct {
 	Statement Statement
 	// ProcedureDepth counts the running statements of triggers and stored procedures.
 	ProcedureDepth int
+	// VariableInputs is that of the innermost of them.
+	VariableInputs VariableInputs
 	// WritableBranch, unless it is empty, is the only branch that the session, or the running procedure of that branch, may change.
 	WritableBranch string
 	// IsImporting is true while the statements are the rows of one import, whose snapshot must only be as late as its start and its locks.
@@ -190,13 +182,6 @@ type Transaction struct {
 	pendingListings []*pendingListing
 	// dependencies is set while a reusable plan is made.
 	dependencies *Dependencies
-	// variableColumns holds the columns that the session has read into variables.
-	variableColumns columnSet
-	// hasVariableTotal is true once the session has read a count or sum of editedTables into a variable.
-	hasVariableTotal bool
-	// editedTables holds the tables in which the session has written a row.
-	editedTables []commit.TableID
-	readNumbers  readNumbers
 
 	rowLocks    *rowlock.Owner
 	isolation   Isolation
@@ -238,8 +223,7 @@ type source struct {
 	// allowsOrphans is true after a write under foreign_key_checks=0, and the others after one under
 	// the field of Statement with their name.
 	allowsOrphans, allowsDuplicates, allowsInvalidRows bool
-	// lockedColumns holds the columns that the transaction has read since its first SELECT ... FOR UPDATE.
-	lockedColumns columnSet
+	hasDeletedRows                                     bool
 	// reads is what the earlier statements have read. If isPinned, that can be anything.
 	reads, statementReads         store.ReadSet
 	isPinned, isPinnedByStatement bool
@@ -256,9 +240,7 @@ type source struct {
 
 // NewTransaction returns a transaction that holds nothing yet.
 func (p *Provider) NewTransaction() *Transaction {
-	return &Transaction{
-		provider: p, rowLocks: p.rowLocks.NewOwner(), cursors: map[sql.Closer]struct{}{}, readNumbers: readNumbers{byTable: map[commit.TableID]*tableReads{}},
-	}
+	return &Transaction{provider: p, rowLocks: p.rowLocks.NewOwner(), cursors: map[sql.Closer]struct{}{}}
 }
 
 // open returns the source of a branch, or of the node if branchName is empty.

@@ -48,17 +48,11 @@ func (t TriggerTable) ListStoredObjects(ctx *sql.Context) ([]*schema.StoredObjec
 	return source.GetCatalog().GetDatabase(t.stored.definition.DatabaseName).Objects, nil
 }
 
-// AddComputedColumn records that the running statement computes a column from its previous value.
+// AddComputedColumn records that the running statement gives a column a value with an input.
 func (t TriggerTable) AddComputedColumn(ctx *sql.Context, name string) {
 	if column := t.stored.definition.GetColumn(name); column != nil {
 		getTransaction(ctx).Statement.computedColumns.add(t.stored.definition, column)
 	}
-}
-
-// IsInVariable reports whether the session has read a column into a variable.
-func (t TriggerTable) IsInVariable(ctx *sql.Context, name string) bool {
-	column := t.stored.definition.GetColumn(name)
-	return column != nil && getTransaction(ctx).variableColumns.contains(t.stored.definition, column)
 }
 
 // fireTriggers does nothing unless a table that the statement writes has triggers.

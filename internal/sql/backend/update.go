@@ -136,5 +136,5 @@ func (t TriggerTable) LockRow(ctx *sql.Context, key []byte) error {
 	if err := newRowLocker(ctx, source).lockRow(t.stored.definition, key, rowlock.Exclusive); err != nil {
 		return err
 	}
-	return cmp.Or(source.Lock(t.stored.definition.ID, key), getTransaction(ctx).backfillUnchangedRow(source, t.stored.definition, key))
+	return cmp.Or(source.Lock(t.stored.definition.ID, key), getTransaction(ctx).markUnchangedRow(source, t.stored.definition, key))
 }

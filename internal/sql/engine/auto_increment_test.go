@@ -146,7 +146,7 @@ func TestChangelogRenumbersWidenedTable(t *testing.T) {
 
 func TestRepeatedGeneratedKeyIsACollisionUntilItIsResolved(t *testing.T) {
 	node := newTestNode(t)
-	node.root.execute("CREATE TABLE tickets (id INT AUTO_INCREMENT PRIMARY KEY); CREATE TABLE doses (id INT AUTO_INCREMENT PRIMARY KEY, dose INT)")
+	node.root.execute("CREATE TABLE tickets (id INT AUTO_INCREMENT PRIMARY KEY); CREATE TABLE doses (id INT AUTO_INCREMENT PRIMARY KEY, dose TEXT)")
 	// The epochs of a store depend on the name of its test.
 	t.Run("image", func(t *testing.T) {
 		image := startEngine(t, storetest.NewNode(t, founderName))

@@ -17,16 +17,18 @@ func mergeScripts(t *testing.T, setup, left, right string) (node, peer *testNode
 	return node, peer
 }
 
-func TestEqualWritesConflictOnlyIfComputedFromTheCell(t *testing.T) {
+func TestEqualWritesConflictOnlyIfComputed(t *testing.T) {
 	t.Parallel()
-	const setup = `CREATE TABLE t (id INT PRIMARY KEY, n INT, m INT, highest INT COMMENT 'mesh:merge=max'); INSERT INTO t VALUES (1, 10, 10, 1);
+	const setup = `CREATE TABLE t (id INT PRIMARY KEY, n INT, m VARCHAR(9), highest INT COMMENT 'mesh:merge=max'); INSERT INTO t VALUES (1, 10, 10, 1);
 		CREATE TABLE u (id INT PRIMARY KEY, n INT); INSERT INTO u VALUES (1, 3);
 		CREATE TABLE orders (id INT PRIMARY KEY, n INT);
-		CREATE TRIGGER take_stock AFTER INSERT ON orders FOR EACH ROW UPDATE t SET n = n - NEW.n, m = NEW.n;
+		CREATE TRIGGER take_stock AFTER INSERT ON orders FOR EACH ROW UPDATE t SET n = n - NEW.n, m = 1 WHERE id = NEW.id;
 		CREATE TABLE notes (id INT PRIMARY KEY, body TEXT, n INT); INSERT INTO notes VALUES (1, 'a', 0);
 		CREATE TABLE counters (id INT PRIMARY KEY, n INT, next_n INT AS (n + 1), note TEXT, is_active BOOLEAN); INSERT INTO counters (id, n) VALUES (1, 0);
 DELIMITER //
-		CREATE TRIGGER count_edits BEFORE UPDATE ON notes FOR EACH ROW BEGIN SET NEW.body = UPPER(NEW.body); IF TRUE THEN SET NEW.n = OLD.n + 1; END IF; END//
+		CREATE TRIGGER count_edits BEFORE UPDATE ON notes FOR EACH ROW BEGIN SET NEW.body = 'B'; IF TRUE THEN SET NEW.n = OLD.n + 1; END IF; END//
+		CREATE PROCEDURE set_label(label TEXT) UPDATE t SET m = CONCAT(label, '!')//
+		CREATE PROCEDURE save_label(label TEXT) INSERT INTO t (id, m) VALUES (1, label) ON DUPLICATE KEY UPDATE m = VALUES(m)//
 		CREATE PROCEDURE take_one() BEGIN DECLARE stock INT; SELECT n INTO stock FROM t; SET @left = stock - 1; UPDATE t SET n = @left, m = 1; END//`
 	conflicted := []string{"update [1] n"}
 	for script, expected := range map[string][]string{
@@ -36,7 +38,7 @@ DELIMITER //
 		"UPDATE t a SET n = n - 1 WHERE id IN (1, 2)":                                                     conflicted,
 		"UPDATE t a JOIN u b ON a.id = b.id SET a.n = a.n - b.n WHERE a.id = 1 AND b.id = 1":              conflicted,
 		"UPDATE t a SET n = (SELECT a.n - 1) WHERE a.id = 1":                                              conflicted,
-		"UPDATE t SET m = n, n = m - 1":                                                                   conflicted,
+		"UPDATE t SET m = 10, n = m - 1":                                                                  conflicted,
 		"UPDATE t JOIN u USING (id) SET t.n = t.n - u.n":                                                  conflicted,
 		"UPDATE t a JOIN t b ON a.id = b.id SET a.n = b.n - 1":                                            conflicted,
 		"UPDATE t JOIN (SELECT MAX(n) AS top FROM t) d SET n = d.top + 1":                                 conflicted,
@@ -66,19 +68,25 @@ DELIMITER //
 		"INSERT INTO orders VALUES (1, 2)": conflicted,
 		"UPDATE notes SET body = 'b'":      conflicted,
 		"UPDATE t SET n = n - 1; UPDATE t SET n = n - 2; UPDATE t SET n = n - 3; UPDATE t SET n = n - 4": conflicted,
+		"UPDATE t SET n = 9":           conflicted,
+		"REPLACE INTO u VALUES (1, 9)": conflicted,
+		"BEGIN; DELETE FROM u; INSERT INTO u VALUES (1, 9), (2, 9); COMMIT":         conflicted,
+		"INSERT INTO t (id, n) VALUES (1, 1) ON DUPLICATE KEY UPDATE n = VALUES(n)": conflicted,
 
-		"UPDATE t SET n = 9 WHERE n = 10":                                                                           nil,
-		"UPDATE t SET n = m - 1, highest = highest + 1":                                                             nil,
-		"UPDATE t JOIN u USING (id) SET t.n = u.n":                                                                  nil,
-		"UPDATE t SET n = (SELECT n FROM u)":                                                                        nil,
-		"SET @n = 9; UPDATE t SET n = @n":                                                                           nil,
-		"REPLACE INTO u VALUES (1, 9)":                                                                              nil,
-		"INSERT INTO t (id, n) VALUES (1, 1) ON DUPLICATE KEY UPDATE n = VALUES(n)":                                 nil,
-		"INSERT INTO u VALUES (1, 1) AS given ON DUPLICATE KEY UPDATE n = given.n":                                  nil,
-		"SELECT m FROM t; SELECT n FROM t WHERE m = 0; UPDATE u SET n = 9":                                          nil,
-		"INSERT INTO u VALUES (2, 3); SELECT n FROM u WHERE id = 2; UPDATE u SET n = 9 WHERE id = 1":                nil,
-		"SELECT * FROM counters; UPDATE counters SET note = 'a', is_active = TRUE":                                  nil,
-		"BEGIN; UPDATE t SET m = 1; SAVEPOINT s; UPDATE t SET n = n - 1; ROLLBACK TO s; UPDATE t SET n = 9; COMMIT": nil,
+		"UPDATE t SET m = CONCAT(m, 'x')":    {"update [1] m"},
+		"UPDATE t SET m = (SELECT n FROM u)": {"update [1] m"},
+		"SET @m = 9; UPDATE t SET m = @m":    {"update [1] m"},
+		"CALL set_label('a')":                {"update [1] m"},
+		"CALL save_label('a')":               {"update [1] m"},
+		"INSERT INTO t (id, m) SELECT id, n FROM u ON DUPLICATE KEY UPDATE m = VALUES(m)": {"update [1] m"},
+
+		"UPDATE t SET m = 'x', n = 10, highest = highest + 1 WHERE m = 10": nil,
+		"UPDATE t SET id = 2": nil,
+		"INSERT INTO u VALUES (2, 9); REPLACE INTO u VALUES (3, 9)":                                                       nil,
+		"INSERT INTO t (id, m) VALUES (1, 1), (2, 1) ON DUPLICATE KEY UPDATE m = VALUES(m)":                               nil,
+		"INSERT INTO t (id, m) VALUES (1, 1) AS given ON DUPLICATE KEY UPDATE m = given.m":                                nil,
+		"SELECT * FROM counters; UPDATE counters SET note = 'a', is_active = TRUE":                                        nil,
+		"BEGIN; UPDATE t SET highest = 2; SAVEPOINT s; UPDATE t SET m = m - 1; ROLLBACK TO s; UPDATE t SET m = 9; COMMIT": nil,
 	} {
 		t.Run(script, func(t *testing.T) {
 			node, _ := mergeScripts(t, setup, script, script)
@@ -113,10 +121,10 @@ func TestComputedValuesPassThroughPrivateTablesAndFunctions(t *testing.T) {
 		addVisit + "INSERT INTO t (id, n) VALUES (1, count_visits()) ON DUPLICATE KEY UPDATE n = VALUES(n)": conflicted,
 		"UPDATE t SET body = CONCAT(get_body(), 'b')":                                                       {"update [1] body"},
 
-		createCopy + "id, 9 AS m FROM t" + assignCopy: nil,
-		createCopy + "n FROM t; UPDATE t SET n = 9":   nil,
-		"UPDATE t SET n = count_visits()":             nil,
-		addVisit + "UPDATE t SET n = get_fee()":       nil,
+		createCopy + "id, 9 AS m FROM t" + assignCopy: conflicted,
+		createCopy + "n FROM t; UPDATE t SET n = 9":   conflicted,
+		"UPDATE t SET n = count_visits()":             conflicted,
+		addVisit + "UPDATE t SET n = get_fee()":       conflicted,
 	} {
 		t.Run(script, func(t *testing.T) {
 			node, _ := mergeScripts(t, setup, script, script)
@@ -131,14 +139,14 @@ func TestOptimisticLockingConflictsOnEqualNumbers(t *testing.T) {
 	for script, expected := range map[string][]string{
 		"UPDATE t SET n = 9 WHERE id = 1 AND n = 10":                                                  {"update [1] n"},
 		"UPDATE t AS a SET a.n = 9 WHERE a.code = 'a' AND a.n >= 10":                                  {"update [1] n"},
-		"UPDATE t SET n = 9, version = 4 WHERE id = 1 AND version = 3":                                {"update [1] version"},
+		"UPDATE t SET n = 9, version = 4 WHERE id = 1 AND version = 3":                                {"update [1] n", "update [1] version"},
 		"UPDATE t SET version = 4 WHERE version = 3 AND code = 'a'":                                   {"update [1] version"},
 		"UPDATE t JOIN u ON t.id = u.id AND t.n = u.n SET t.n = 9":                                    {"update [1] n"},
 		"PREPARE s FROM 'UPDATE t SET n = ? WHERE id = 1 AND n = 10'; SET @n = 9; EXECUTE s USING @n": {"update [1] n"},
-		"UPDATE t SET n = 9 WHERE id = 1":                                                             nil,
-		"UPDATE t SET version = 4 WHERE code = 'a'":                                                   nil,
+		"UPDATE t SET n = 9 WHERE id = 1":                                                             {"update [1] n"},
+		"UPDATE t SET version = 4 WHERE code = 'a'":                                                   {"update [1] version"},
 		"UPDATE t SET is_active = TRUE WHERE id = 1 AND is_active = FALSE":                            nil,
-		"UPDATE t JOIN u USING (id) SET t.n = 9 WHERE u.n = 10":                                       nil,
+		"UPDATE t JOIN u USING (id) SET t.n = 9 WHERE u.n = 10":                                       {"update [1] n"},
 	} {
 		t.Run(script, func(t *testing.T) {
 			node, _ := mergeScripts(t, setup, script, script)
@@ -154,10 +162,10 @@ func TestTriggerComputesThroughVariablesAndCalls(t *testing.T) {
 		"SET NEW.n = (SELECT n + 1 FROM t WHERE id = OLD.id)":                  {"update [1] n"},
 		"CALL increment(NEW.n)":                                                {"update [1] n"},
 		"SET NEW.m = OLD.n; SET NEW.n = NEW.m + 1":                             {"update [1] n"},
-		"DECLARE chosen INT DEFAULT 5; SET NEW.n = chosen":                     nil,
+		"SET NEW.n = 5": nil,
 	} {
 		t.Run(body, func(t *testing.T) {
-			setup := `CREATE TABLE t (id INT PRIMARY KEY, n INT, m INT); INSERT INTO t VALUES (1, 0, 0);
+			setup := `CREATE TABLE t (id INT PRIMARY KEY, n TEXT, m TEXT); INSERT INTO t VALUES (1, 0, 0);
 				CREATE PROCEDURE increment(INOUT n INT) SET n = n + 1;
 DELIMITER //
 				CREATE TRIGGER counts BEFORE UPDATE ON t FOR EACH ROW BEGIN ` + body + "; END//"
@@ -167,18 +175,10 @@ DELIMITER //
 	}
 }
 
-func TestReadOfManyRowsCountsForEveryRow(t *testing.T) {
-	const setup = `CREATE TABLE t (id INT PRIMARY KEY, n INT); INSERT INTO t WITH RECURSIVE s (i) AS (SELECT 0 UNION ALL SELECT i + 1 FROM s WHERE i < 79)
-		SELECT a.i * 80 + b.i, 10 FROM s a, s b`
-	const script = "SELECT * FROM t; UPDATE t SET n = 9 WHERE id = 6000; INSERT INTO t VALUES (-1, 9)"
-	node, _ := mergeScripts(t, setup, script, script)
-	node.root.requireRows(listConflicts, "update [6000] n")
-}
-
 func TestRowsOfOneUpdateKeepSeparateComputedColumns(t *testing.T) {
 	const script = `BEGIN; UPDATE t SET n = n + 1, m = 5; UPDATE t SET m = m + 1 WHERE id = 1;
 		SAVEPOINT s; UPDATE t SET m = m + 1 WHERE id = 2; DELETE FROM t WHERE id = 3; ROLLBACK TO s; COMMIT`
-	node, _ := mergeScripts(t, "CREATE TABLE t (id INT PRIMARY KEY, n INT, m INT); INSERT INTO t VALUES (1, 0, 0), (2, 0, 0), (3, 0, 0)", script, script)
+	node, _ := mergeScripts(t, "CREATE TABLE t (id INT PRIMARY KEY, n TEXT, m TEXT); INSERT INTO t VALUES (1, 0, 0), (2, 0, 0), (3, 0, 0)", script, script)
 	node.root.requireRows(listConflicts, "update [1] m", "update [1] n", "update [2] n", "update [3] n")
 }
 
@@ -232,7 +232,7 @@ func TestGroupShowsOneWriteAgainstAnEditOfOneColumn(t *testing.T) {
 
 func TestReferenceToAPassedKeyIsAConflict(t *testing.T) {
 	const setup = patientsSetup + `;
-		CREATE TABLE v (id INT PRIMARY KEY, patient INT, note INT, FOREIGN KEY (patient) REFERENCES p (id) ON UPDATE CASCADE);
+		CREATE TABLE v (id INT PRIMARY KEY, patient INT, note TEXT, FOREIGN KEY (patient) REFERENCES p (id) ON UPDATE CASCADE);
 		CREATE TABLE tags (patient INT, label INT, PRIMARY KEY (patient, label), FOREIGN KEY (patient) REFERENCES p (id))`
 	const reference = "INSERT INTO v VALUES (7, 1, 0); INSERT INTO tags VALUES (1, 7)"
 	const laterReference = "; INSERT INTO v VALUES (8, 1, 0); INSERT INTO tags VALUES (1, 8)"
@@ -275,4 +275,18 @@ func TestReferenceToAPassedKeyIsAConflict(t *testing.T) {
 		session.execute("CREATE TABLE w (id INT PRIMARY KEY, patient INT); INSERT INTO w VALUES (1, 2); ALTER TABLE w ADD FOREIGN KEY (patient) REFERENCES p (id)")
 		session.requireRows(listConflicts)
 	})
+}
+
+func TestFirstAssignmentOfAnAddedCellWritesAVersion(t *testing.T) {
+	const setup = "CREATE TABLE t (id INT PRIMARY KEY); INSERT INTO t VALUES (1); ALTER TABLE t ADD status TEXT, ADD label TEXT COMMENT 'mesh:merge=latest'"
+	const edit, save = "UPDATE t SET status = 'stopped', label = 'kept'", "UPDATE t SET status = NULL, label = NULL"
+	for _, scripts := range [][2]string{{edit, save}, {save, edit}} {
+		node, _ := mergeScripts(t, setup, scripts[0], scripts[1])
+		node.root.requireRows("SELECT status, label FROM t", "stopped kept")
+		node.root.requireRows(listConflicts, "update [1] status")
+		node, _ = mergeScripts(t, setup+";"+save, scripts[0], scripts[1])
+		node.root.requireRows(listConflicts)
+	}
+	node, _ := mergeScripts(t, setup, save, save)
+	node.root.requireRows(listConflicts)
 }

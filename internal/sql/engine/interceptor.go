@@ -47,9 +47,6 @@ func (nodeInterceptor) Build(ctx *sql.Context, node sql.Node, row sql.Row) (sql.
 	if rows, err := backend.BuildWithDeferredValues(ctx, s.engine.executor.Analyzer.ExecBuilder, node, row); rows != nil || err != nil {
 		return rows, err
 	}
-	if len(s.triggers.activeFunctions) > 0 {
-		backend.TraceFunctionTotal(ctx, node)
-	}
 	if rows, err := operator.Build(ctx, s.engine.executor.Analyzer.ExecBuilder, node, row); rows != nil || err != nil {
 		return rows, err
 	}

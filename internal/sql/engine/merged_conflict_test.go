@@ -12,7 +12,7 @@ func TestMergedComputedVersionIsMarkedAsShown(t *testing.T) {
 	node.root.requireRows("SELECT detail->'$.versions[*].shown' FROM mesh_conflicts", "[true, false]")
 }
 
-func TestNumberThatAnotherConnectionReadIsComputed(t *testing.T) {
+func TestNumberIsComputedWhetherOrNotItWasRead(t *testing.T) {
 	node := newTestNode(t)
 	node.root.execute("CREATE TABLE stock (id INT PRIMARY KEY, n INT, unread INT); INSERT INTO stock VALUES (1, 10, 10), (2, 10, 10)")
 	peer := node.newPeer()
@@ -21,5 +21,5 @@ func TestNumberThatAnotherConnectionReadIsComputed(t *testing.T) {
 		pooled.root.execute("UPDATE stock SET n = 9, unread = 9 WHERE id = 1; UPDATE stock SET n = 5 WHERE unread = 10")
 	}
 	node.syncWith(peer)
-	node.root.requireRows("SELECT CONCAT(row_key, column_name) FROM mesh_conflicts", "[1]n")
+	node.root.requireRows("SELECT CONCAT(row_key, column_name) FROM mesh_conflicts ORDER BY 1", "[1]n", "[1]unread", "[2]n")
 }

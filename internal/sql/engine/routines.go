@@ -113,7 +113,10 @@ func (r routineRunner) RunStatement(ctx *sql.Context, tree sqlparser.Statement, 
 	}
 	defer s.memory.ReleaseCaches(s.memory.CountCaches())
 	s.transaction.ProcedureDepth++
-	defer func() { s.transaction.ProcedureDepth-- }()
+	defer func(enclosing backend.VariableInputs) {
+		s.transaction.ProcedureDepth, s.transaction.VariableInputs = s.transaction.ProcedureDepth-1, enclosing
+	}(s.transaction.VariableInputs)
+	s.transaction.VariableInputs = r.program.VariableInputs[tree]
 	var result resultSet
 	if s.isInStatement {
 		result, err = r.runInTrigger(ctx, tree)
@@ -174,7 +177,7 @@ func (r routineRunner) runInTrigger(ctx *sql.Context, tree sqlparser.Statement) 
 		return result, backend.NewUnsupportedError(strings.ToUpper(keyword)+" inside a trigger or function", "run it as a statement of its own")
 	}
 	s.transaction.Statement = nested
-	defer s.transaction.ResumeStatement(enclosing)
+	defer func() { s.transaction.Statement = enclosing }()
 	statement := parsedStatement{tree: tree, isAuthorized: r.plans != nil}
 	// Each statement reports its own strict warning, so that a handler or IGNORE covers it.
 	runStrictly := func(run func() (resultSet, error)) (resultSet, error) {

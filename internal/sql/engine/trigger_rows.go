@@ -32,21 +32,12 @@ func (s *Session) enableTriggers(ctx *sql.Context, written sql.Node, assignments
 	s.transaction.Statement.FireTriggers = s.fireTriggers
 	for _, trigger := range triggers {
 		if assignments.HasUpdates() && trigger.Definition.TriggerSpec.Event == sqlparser.UpdateStr {
-			for _, name := range trigger.ListComputedColumns(listAssignedColumns(assignments)) {
+			for _, name := range trigger.ListComputedColumns() {
 				target.AddComputedColumn(ctx, name)
 			}
 		}
 	}
 	return target, true, s.triggers.checkInactive(target)
-}
-
-func listAssignedColumns(assignments *plan.UpdateExprs) (names []string) {
-	for _, assignment := range assignments.ExplicitUpdateExprs() {
-		if column, isColumn := assignment.Children()[0].(*expression.GetField); isColumn {
-			names = append(names, strings.ToLower(column.Name()))
-		}
-	}
-	return names
 }
 
 // fireBeforeUpdate also corrects each ON UPDATE CURRENT_TIMESTAMP column that neither the statement, at assignedPositions,
@@ -120,4 +111,13 @@ func (v visitedRows) Next(ctx *sql.Context) (sql.Row, error) {
 		return row, err
 	}
 	return row, v.visit(ctx, row)
+}
+
+func listAssignedColumns(assignments *plan.UpdateExprs) (names []string) {
+	for _, assignment := range assignments.ExplicitUpdateExprs() {
+		if column, isColumn := assignment.Children()[0].(*expression.GetField); isColumn {
+			names = append(names, strings.ToLower(column.Name()))
+		}
+	}
+	return names
 }

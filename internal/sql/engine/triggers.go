@@ -118,11 +118,6 @@ func (s *Session) fireTriggers(ctx *sql.Context, target backend.TriggerTable, ti
 			continue
 		} else if err = trigger.err; err == nil {
 			err = s.fireTrigger(ctx, trigger, target, oldRow, newRow)
-			for _, name := range trigger.ListIndirectColumns() {
-				if event == sqlparser.UpdateStr && target.IsInVariable(ctx, name) {
-					target.AddComputedColumn(ctx, name)
-				}
-			}
 		}
 	}
 	return err

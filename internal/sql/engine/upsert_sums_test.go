@@ -1,14 +1,19 @@
 package engine
 
-import "testing"
+import (
+	"regexp"
+	"slices"
+	"testing"
+)
 
-// A total must not be added to the other node's equal total. An increment must be added.
+// A total must not be added to the other node's equal total. Increments add up once the cell has been assigned; before that, only plain ones do.
 func TestUpsertOfAddedSumColumnAddsOnlyIncrements(t *testing.T) {
 	const (
 		inserted = " ON DUPLICATE KEY UPDATE stock.quantity = VALUES(quantity)"
 		joined   = " FROM deliveries d JOIN stock s ON s.id = d.stock_id"
 		totals   = "(SELECT s.id, SUM(d.amount) AS quantity" + joined + " GROUP BY s.id) totals"
 	)
+	isPlainIncrement := regexp.MustCompile(`UPDATE quantity = (quantity \+ VALUES|CAST)`)
 	for query, expected := range map[string]string{
 		"SELECT * FROM " + totals + " ON DUPLICATE KEY UPDATE quantity = totals.quantity": "5",
 		"SELECT * FROM " + totals + inserted:                                              "5",
@@ -52,15 +57,39 @@ func TestUpsertOfAddedSumColumnAddsOnlyIncrements(t *testing.T) {
 		"SELECT s.id, SUM(d.amount) + ANY_VALUE(s.quantity)" + joined + " GROUP BY s.id" + inserted:                                     "10",
 	} {
 		t.Run(query, func(t *testing.T) {
-			node := newTestNode(t)
-			node.root.execute("CREATE TABLE stock (id INT PRIMARY KEY); CREATE TABLE deliveries (stock_id INT, amount INT); INSERT INTO stock VALUES (1); " +
-				"INSERT INTO deliveries VALUES (1, 5); ALTER TABLE stock ADD note INT, ADD quantity INT NOT NULL DEFAULT 0; CALL mesh_set_policy('stock', 'quantity', 'sum'); " +
-				"CREATE VIEW totals_view AS SELECT * FROM " + totals)
-			peer := node.newPeer()
-			node.root.execute("INSERT INTO stock (id, quantity) " + query)
-			peer.root.execute("INSERT INTO stock (id, quantity) " + query)
-			node.syncWith(peer)
-			node.root.requireRows("SELECT quantity FROM stock", expected)
+			for _, isInitialized := range slices.Compact([]bool{false, expected == "10"}) {
+				node := newTestNode(t)
+				node.root.execute("CREATE TABLE stock (id INT PRIMARY KEY); CREATE TABLE deliveries (stock_id INT, amount INT); INSERT INTO stock VALUES (1); " +
+					"INSERT INTO deliveries VALUES (1, 5); ALTER TABLE stock ADD note INT, ADD quantity INT NOT NULL DEFAULT 0; CALL mesh_set_policy('stock', 'quantity', 'sum'); " +
+					"CREATE VIEW totals_view AS SELECT * FROM " + totals)
+				if isInitialized {
+					node.root.execute("UPDATE stock SET quantity = 0")
+				}
+				peer := node.newPeer()
+				node.root.execute("INSERT INTO stock (id, quantity) " + query)
+				peer.root.execute("INSERT INTO stock (id, quantity) " + query)
+				if node.syncWith(peer); isInitialized || isPlainIncrement.MatchString(query) {
+					node.root.requireRows("SELECT quantity, (SELECT COUNT(*) FROM mesh_conflicts) FROM stock", "10 0")
+				} else {
+					node.root.requireRows("SELECT quantity, (SELECT COUNT(*) FROM mesh_conflicts) FROM stock", "5 1")
+				}
+			}
 		})
+	}
+}
+
+func TestIncrementOfAnUnassignedSumCellIsADifference(t *testing.T) {
+	for script, expected := range map[string]string{
+		"UPDATE t SET n = n + 5": "110 0", "UPDATE t a SET a.n = a.n - id * 2.0 WHERE id = 1": "96 0", "CALL add_amount(5)": "110 0",
+		"INSERT INTO t VALUES (1, 5) ON DUPLICATE KEY UPDATE n = n + VALUES(n)": "110 0",
+		"UPDATE t SET n = n + (107 - n)":                                        "107 1", "UPDATE t SET n = -n + 107": "7 1", "UPDATE t SET n = (NOT n) + 7": "7 1", "UPDATE t SET n = n + (SELECT 107 - t.n)": "107 1", "UPDATE t SET n = 105": "105 1",
+	} {
+		for _, columnType := range []string{"INT", "BIGINT UNSIGNED", "DECIMAL(9, 0)"} {
+			t.Run(columnType+","+script, func(t *testing.T) {
+				node, _ := mergeScripts(t, "CREATE TABLE t (id INT PRIMARY KEY); INSERT INTO t VALUES (1); CREATE PROCEDURE add_amount(amount INT) UPDATE t SET n = n + amount;"+
+					"ALTER TABLE t ADD n "+columnType+" NOT NULL DEFAULT 100 COMMENT 'mesh:merge=sum'", script, script)
+				node.root.requireRows("SELECT n, (SELECT COUNT(*) FROM mesh_conflicts) FROM t", expected)
+			})
+		}
 	}
 }

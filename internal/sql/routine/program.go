@@ -46,6 +46,8 @@ type Program struct {
 	Definition *sqlparser.DDL
 	// Statements lists all that the body can hand to its Runner.
 	Statements []sqlparser.Statement
+	// VariableInputs has an entry for each of Statements that can write.
+	VariableInputs map[sqlparser.Statement]backend.VariableInputs
 	// HasHandlers is true if the body can continue after a statement has failed.
 	HasHandlers bool
 	// BindsReferences makes a plan read the variables when it runs. Otherwise it gets their current values as constants.

@@ -3,6 +3,8 @@ package routine
 import (
 	"strings"
 
+	"meshdb/internal/sql/backend"
+
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 	errorkinds "gopkg.in/src-d/go-errors.v1"
 )
@@ -46,6 +48,7 @@ type scope struct {
 }
 
 func newScope(program *Program) scope {
+	program.VariableInputs = map[sqlparser.Statement]backend.VariableInputs{}
 	return scope{Program: program}.openBlock()
 }
 

@@ -56,6 +56,7 @@ func (s scope) compileSimpleStatement(tree sqlparser.Statement) step {
 // compileSQL returns the step that hands tree to the Runner.
 func (s scope) compileSQL(tree sqlparser.Statement) step {
 	tree = s.bindStatement(tree)
+	s.VariableInputs[tree] = findVariableInputs(tree)
 	return func(running *execution) error {
 		discardReads := backend.SaveScopeReads(running.ctx)
 		result, err := running.runner.RunStatement(running.ctx, tree, true)
@@ -69,6 +70,30 @@ func (s scope) compileSQL(tree sqlparser.Statement) step {
 		}
 		return err
 	}
+}
+
+func findVariableInputs(tree sqlparser.Statement) (inputs backend.VariableInputs) {
+	hasVariable := func(root sqlparser.SQLNode) (isFound bool) {
+		_ = sqlparser.Walk(func(node sqlparser.SQLNode) (bool, error) { // the visitor never fails
+			operand, isExpression := node.(sqlparser.Expr)
+			isFound = isFound || isExpression && getReference(operand) != nil
+			return true, nil
+		}, root)
+		return isFound
+	}
+	var assignments sqlparser.AssignmentExprs
+	switch tree := tree.(type) {
+	case *sqlparser.Update:
+		assignments = tree.Exprs
+	case *sqlparser.Insert:
+		assignments, inputs.IsInSource = sqlparser.AssignmentExprs(tree.OnDup), hasVariable(tree.Rows)
+	}
+	for _, assignment := range assignments {
+		if hasVariable(assignment.Expr) {
+			inputs.ColumnNames = append(inputs.ColumnNames, assignment.Name.Name.Lowered())
+		}
+	}
+	return inputs
 }
 
 // bindStatement replaces the variables of tree, and prepares it for the plan builder.

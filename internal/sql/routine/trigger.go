@@ -16,11 +16,8 @@ type field struct {
 	variable
 	columnName string
 	isNew      bool
-	// isAssigned is true if the body can change the field, and sources lists the fields that its assignments read.
-	isAssigned bool
-	sources    []*field
-	// isIndirect is true if the body assigns it a variable, a subquery or the result of a CALL, and isRead if the body reads it.
-	isIndirect, isRead bool
+	// isAssigned is true if the body can change the field, hasInput if to a value that is no constant, and isRead if the body reads it.
+	isAssigned, hasInput, isRead bool
 }
 
 // findField returns nil unless name refers to NEW or OLD in a trigger.
@@ -49,11 +46,9 @@ func (p *Program) recordAssignment(assigned *field, source sqlparser.Expr) {
 		p.recordError(sql.ErrInvalidUpdateInAfterTrigger.New())
 	}
 	_ = sqlparser.Walk(func(node sqlparser.SQLNode) (bool, error) {
-		name, isName := node.(*sqlparser.ColName)
-		if isName && name != nil && p.findField(name) != nil {
-			assigned.sources = append(assigned.sources, p.findField(name))
-		} else if _, isSubquery := node.(*sqlparser.Subquery); isName || isSubquery {
-			assigned.isIndirect = true
+		switch node.(type) {
+		case *sqlparser.ColName, *sqlparser.Subquery:
+			assigned.hasInput = true
 		}
 		return true, nil
 	}, source)
@@ -80,15 +75,11 @@ func (p *Program) ListFieldPrivileges() (privileges []sql.PrivilegeType) {
 	return privileges
 }
 
-// ListComputedColumns returns the columns that an UPDATE trigger can set from their old value. NEW has that value too,
-// except in updatedColumns, which are lowercase.
-func (p *Program) ListComputedColumns(updatedColumns []string) (names []string) {
-	for _, assigned := range p.fields {
-		if assigned.isAssigned && slices.ContainsFunc(p.fields, func(source *field) bool {
-			return source.columnName == assigned.columnName && (!source.isNew || !slices.Contains(updatedColumns, source.columnName)) &&
-				(slices.Contains(assigned.sources, source) || source.isRead && assigned.hasIndirectSource())
-		}) {
-			names = append(names, assigned.columnName)
+// ListComputedColumns returns the columns of NEW to which a trigger can assign a value with an input.
+func (p *Program) ListComputedColumns() (names []string) {
+	for _, used := range p.fields {
+		if used.hasInput {
+			names = append(names, used.columnName)
 		}
 	}
 	return names
@@ -102,20 +93,6 @@ func (p *Program) ListAssignedColumns() (names []string) {
 		}
 	}
 	return names
-}
-
-// ListIndirectColumns returns the columns to which a trigger can assign the result of a query or a variable.
-func (p *Program) ListIndirectColumns() (names []string) {
-	for _, assigned := range p.fields {
-		if assigned.hasIndirectSource() {
-			names = append(names, assigned.columnName)
-		}
-	}
-	return names
-}
-
-func (f *field) hasIndirectSource() bool {
-	return f.isIndirect || slices.ContainsFunc(f.sources, func(source *field) bool { return source != f && source.isAssigned })
 }
 
 // FireTrigger runs a trigger of table for one row, and changes newRow in place. The row that the

@@ -180,7 +180,7 @@ func (s scope) compileCall(call *sqlparser.Call) step {
 		if name, isName := argument.(*sqlparser.ColName); isName && s.findVariable(name) != nil {
 			if passed := s.findField(name); passed != nil {
 				if passed.isRead = true; passed.isNew && s.Definition.TriggerSpec.Time == sqlparser.BeforeStr {
-					passed.isAssigned, passed.isIndirect = true, true
+					passed.isAssigned, passed.hasInput = true, true
 				}
 			}
 			call.Params[index] = typing.InjectSyntax(&reference{s.findVariable(name), s.Program, true})

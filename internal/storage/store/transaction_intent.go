@@ -151,12 +151,6 @@ func (t *Transaction) addPositions(space kv.Space, key []byte, positions []int) 
 	t.pending.writes.Set(space, key, encoded)
 }
 
-// HasLocked reports whether the transaction has locked the row at key.
-func (t *Transaction) HasLocked(table commit.TableID, key []byte) bool {
-	_, found := t.pending.writes.Get(kv.Space{Kind: kindLock, ID: uint64(table)}, key)
-	return found
-}
-
 func getLastValueSpace(table commit.TableID) kv.Space {
 	return kv.Space{Kind: kindLastValues, ID: uint64(table)}
 }

@@ -44,7 +44,7 @@ type diskContent struct {
 	BranchWork   []eventID
 }
 
-// sqlClient is an engine with two sessions, because the reads of one session would make its later writes count as computed.
+// sqlClient is an engine with a session for writes and one for reads.
 type sqlClient struct {
 	engine         *engine.Engine
 	writer, reader *engine.Session

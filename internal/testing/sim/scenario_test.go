@@ -179,6 +179,9 @@ func (s *scenario) runSQL(n *node, script string) {
 	session, err := sqlEngine.NewSession(engine.RootAccount, database)
 	require.NoError(s.t, err)
 	defer func() { session.Close() }()
+	if name := s.getArgument("cutoff"); name != "" {
+		script = "SET mesh_drop_cutoff = '" + s.commitIDs[name] + "';" + script
+	}
 	for statement, err := range engine.SplitScript(strings.NewReader(script)) {
 		if s.command.HasArg("pooled") && err == nil {
 			session.Close()

@@ -127,9 +127,12 @@ func mergeRow(table *workload.Table, key string, base []string, history []event)
 	copy(merged.values, base)
 	for position, column := range table.Columns {
 		var competing []string
-		latestPhase := -1
+		latestPhase, writerCount := -1, 0
 		for _, survivor := range survivors {
 			phase, isWritten := survivor.phases[position]
+			if isWritten {
+				writerCount++
+			}
 			if isWritten && !slices.Contains(competing, survivor.values[position]) {
 				competing = append(competing, survivor.values[position])
 			}
@@ -137,7 +140,7 @@ func mergeRow(table *workload.Table, key string, base []string, history []event)
 				latestPhase, merged.values[position] = phase, survivor.values[position]
 			}
 		}
-		if len(competing) > 1 {
+		if len(competing) > 1 || writerCount > 1 && base != nil && column.IsQuantity() {
 			merged.conflicts = append(merged.conflicts, Conflict{Kind: "update", Key: key, Column: column.Name, Values: competing})
 		}
 	}

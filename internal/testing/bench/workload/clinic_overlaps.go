@@ -1,5 +1,7 @@
 package workload
 
+import "fmt"
+
 const (
 	// overlapShare is the share of a laptop's operations that meet another writer's.
 	overlapShare = 0.02
@@ -51,11 +53,23 @@ func (g *generator) drawOverlapRow() rowIndex {
 }
 
 func (g *generator) updateSameCell(index rowIndex) (first, second encodedTransaction) {
+	return g.updateCellTwice(index, false)
+}
+
+// updateCellTwice never gives equal numbers, whose conflict depends on the release that is measured.
+func (g *generator) updateCellTwice(index rowIndex, repeatsValue bool) (first, second encodedTransaction) {
 	if !g.claimRow(overlapStreamID, index) {
 		return nil, nil
 	}
 	position := g.drawMutablePositions(index)[0]
-	return encodedTransaction{g.createUpdate(index, position)}, encodedTransaction{g.createUpdate(index, position)}
+	column, update, other := g.getTable(index).Columns[position], g.createUpdate(index, position), g.createUpdate(index, position)
+	if repeatsValue {
+		other = update
+	}
+	if column.IsQuantity() && update.Values[column.Name] == other.Values[column.Name] {
+		other.Values = map[string]any{column.Name: fmt.Sprint("1", update.Values[column.Name])}
+	}
+	return encodedTransaction{update}, encodedTransaction{other}
 }
 
 func (g *generator) updateDifferentCells(index rowIndex) (first, second encodedTransaction) {
@@ -67,8 +81,7 @@ func (g *generator) updateDifferentCells(index rowIndex) (first, second encodedT
 }
 
 func (g *generator) updateToSameValue(index rowIndex) (first, second encodedTransaction) {
-	first, _ = g.updateSameCell(index)
-	return first, first
+	return g.updateCellTwice(index, true)
 }
 
 // updateDeletedRow updates the last row that a deletion reaches, which may be through a cascade.

@@ -212,3 +212,8 @@ func (t *Table) NormalizeRow(row []string) {
 		row[position] = t.Columns[position].Normalize(row[position])
 	}
 }
+
+// IsQuantity reports whether the column is a number whose concurrent updates conflict even if they are equal.
+func (c *Column) IsQuantity() bool {
+	return slices.Contains([]string{kindCount, "integer", "real", "money"}, c.Kind)
+}

@@ -7,8 +7,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"meshdb/internal/sync/scopesync/scopetest"
 )
 
 // fleetPair runs each step on a fleet with scoped laptops, and on one with full laptops.
@@ -64,16 +62,7 @@ func (p *fleetPair) runOnBoth(runStep func(*fleet)) {
 
 func (p *fleetPair) runStatement(nodeIndex, draw int) {
 	scoped, full := p.scoped.listNodes()[nodeIndex], p.full.listNodes()[nodeIndex]
-	if p.hasCrossReferences && scoped.clinic != "" {
-		// The full laptop has also read outside rows, which would make a later write of them computed.
-		for _, n := range []*node{scoped, full} {
-			n.CloseSession()
-			n.Session = scopetest.OpenSession(n.fleet.t, n.Store, n.replica.Authority)
-			n.Run("SELECT id, chart FROM patients") // whether the childQueries read it depends on the outside rows
-		}
-	}
 	drawn := p.drawStatement(scoped, nil)
-	listRows(full)               // as drawStatement does on scoped: a session's reads decide whether its writes are computed
 	full.Run(listConflictsQuery) // as drawResolution does: the action delete discards only the conflicts that the session has listed
 	if resolution, isFound := p.drawResolution(scoped); draw < 7 && isFound {
 		drawn = resolution

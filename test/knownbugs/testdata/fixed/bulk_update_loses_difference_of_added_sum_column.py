@@ -12,6 +12,7 @@ a, b = create_cluster(
     "CREATE TABLE patients (id INT PRIMARY KEY, name VARCHAR(20))",
     "INSERT INTO patients VALUES (1, 'Ann')",
     "ALTER TABLE patients ADD visit_count INT NOT NULL DEFAULT 0 COMMENT 'mesh:merge=sum'",
+    "UPDATE patients SET visit_count = 0",
 )
 for node in (a, b):
     node.run_query(f"UPDATE patients SET visit_count = {'1' if IS_CONTROL else 'CASE WHEN id = 1 THEN 1 ELSE NULL END'} WHERE id IN (1)")

@@ -14,6 +14,7 @@ a, b = create_cluster(
     "INSERT INTO stock (id) VALUES (1)",
     "SELECT 1" if IS_CONTROL else f"ALTER TABLE stock ADD COLUMN {COLUMN}",
     "CALL mesh_set_policy('stock', 'quantity', 'sum')",
+    "UPDATE stock SET quantity = 0",
 )
 for delivery_id, node, amount in ((1, a, 5), (2, b, 3)):
     node.commit_statements(

@@ -18,6 +18,7 @@ a, b = create_cluster(
     "INSERT INTO stock VALUES (1)",
     "ALTER TABLE stock ADD COLUMN quantity INT NOT NULL DEFAULT 0",
     "CALL mesh_set_policy('stock', 'quantity', 'sum')",
+    "UPDATE stock SET quantity = 0",
 )
 for node, amount in (a, 5), (b, 3):
     node.run_query(f"INSERT INTO deliveries VALUES ({amount}, 1, {amount})")

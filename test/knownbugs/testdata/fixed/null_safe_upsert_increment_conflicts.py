@@ -15,6 +15,7 @@ a, b = create_cluster(
     "INSERT INTO stock VALUES (1, 'gauze')",
     "ALTER TABLE stock ADD n INT DEFAULT 100",
     "CALL mesh_set_policy('stock', 'n', 'sum')",
+    "UPDATE stock SET n = 100",
 )
 increment = "COALESCE(n, 0) + VALUES(n)" if IS_CONTROL else "COALESCE(n + VALUES(n), VALUES(n))"
 for node in (a, b):
