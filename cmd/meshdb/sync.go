@@ -68,7 +68,9 @@ func describeSync(i *invocation, address string) string {
 	if !hasCommitBacklog && status.MissingValueCount > 0 {
 		return "Receiving: " + formatValues(status.GetMissing()) + " left"
 	}
-	if status.Sync.State == peer.StateSyncing {
+	if isOnlyReceiving(status) {
+		return "This node's edits are safe on another node. Receiving: " + describeProgress(status.Sync.Receiving, status.GetMissing())
+	} else if status.Sync.State == peer.StateSyncing {
 		return fmt.Sprintf("Sending: %s. Receiving: %s",
 			describeProgress(status.Sync.Sending, status.GetUnconfirmed()), describeProgress(status.Sync.Receiving, status.GetMissing()))
 	}

@@ -27,6 +27,9 @@ func addSyncRows(table *terminal.Table, report api.Status) {
 	if status.State == peer.StateSyncing && status.LagSeconds > 0 {
 		table.AddRow("Behind by", (time.Duration(status.LagSeconds) * time.Second).String())
 	}
+	if isOnlyReceiving(report) {
+		table.AddRow("Own edits", "safe on another node")
+	}
 	if status.Problem != nil {
 		table.AddRow("Cannot sync", status.Problem.Message)
 	}
@@ -35,6 +38,11 @@ func addSyncRows(table *terminal.Table, report api.Status) {
 		table.AddRow("Receiving", describeProgress(status.Receiving, report.GetMissing()))
 	}
 	table.AddRow("Complete as of", terminal.FormatTime(status.CompleteAsOf))
+}
+
+// isOnlyReceiving reports whether a scoped node is syncing, and a peer has confirmed all of its commits and lazy values.
+func isOnlyReceiving(report api.Status) bool {
+	return report.Scope != nil && report.Sync.State == peer.StateSyncing && report.UnconfirmedCommitCount == 0 && report.UnconfirmedValueCount == 0
 }
 
 // describeProgress takes the progress of one direction, and the lazy values that follow its commits.

@@ -47,7 +47,7 @@ func (f *FoldedRows) checkConstraints(pool concurrent.Pool, after State) error {
 			}
 		}
 	}
-	if err := pool.Run(len(parents), func(index int) error { parents[index].sortGroups(); return nil }); err != nil {
+	if err := pool.Run(len(parents), func(index int) error { parents[index].sortGroups(f.trustsVerdicts); return nil }); err != nil {
 		return err
 	}
 	for _, lookups := range parents {
@@ -245,15 +245,18 @@ func (p *parentLookups) getValue(group childGroup) []byte {
 	return changes.GetKey(changes.Entries[group.start])[:group.valueLength]
 }
 
-func (p *parentLookups) sortGroups() {
+// sortGroups lists the groups with an added entry. With trustsVerdicts, that must be of a row with a verdict.
+func (p *parentLookups) sortGroups(trustsVerdicts bool) {
 	changeCount := 0
 	for _, changes := range p.changes {
 		changeCount += len(changes.Entries)
 	}
-	p.groups = make([]extsort.Keyed[childGroup], 0, changeCount/2)
+	if !trustsVerdicts {
+		p.groups = make([]extsort.Keyed[childGroup], 0, changeCount/2)
+	}
 	for keyIndex, key := range p.keys {
 		for group := range groupByValue(p.changes[keyIndex], key.ColumnCount) {
-			if group.hasAddition {
+			if group.hasAddition && (!trustsVerdicts || hasChildWithVerdict(key, p.changes[keyIndex], group)) {
 				p.groups = append(p.groups, extsort.Keyed[childGroup]{
 					Prefix: extsort.GetSortPrefix(group.value), Item: childGroup{int32(keyIndex), int32(group.start), int32(group.end), int32(len(group.value))},
 				})

@@ -158,6 +158,8 @@ type FoldedRows struct {
 	suppression SuppressionScope
 	// isInSteps is true in a SteppedFold, whose ingestion drops the resident tables. Its lookups request none.
 	isInSteps bool
+	// trustsVerdicts is SteppedFold.TrustsVerdicts.
+	trustsVerdicts bool
 }
 
 // foldRows runs tasks and the update of the forwardings, and sorts the index changes that they cause.

@@ -39,6 +39,10 @@ func NewFoldStep(tasks []FoldTask) FoldStep {
 // index changes stay in memory while they fit, and the conflict changes always. Constraints are checked
 // last, against the final state, because a child can be many steps before its parent.
 type SteppedFold struct {
+	// TrustsVerdicts can be set for a scoped node without a tail, whose rows have exactly the foreign_key conflicts of their verdicts.
+	// The parents of other new references are then not read.
+	TrustsVerdicts bool
+
 	pool    concurrent.Pool
 	size    StepSize
 	result  *Delta
@@ -172,7 +176,7 @@ func (f *SteppedFold) combinePending() (*FoldedRows, error) {
 	for tableID, changes := range folded.conflicts {
 		f.conflicts[tableID] = append(f.conflicts[tableID], changes...)
 	}
-	folded.conflicts, folded.isInSteps = f.conflicts, true
+	folded.conflicts, folded.isInSteps, folded.trustsVerdicts = f.conflicts, true, f.TrustsVerdicts
 	return folded, nil
 }
 

@@ -43,7 +43,7 @@ func (f *SteppedFold) checkSpilledChanges() (*FoldedRows, error) {
 	}
 	after := f.result.After.withLayer(f.forwardedRows)
 	after.Spilled = f.spilled
-	folded := &FoldedRows{pool: f.pool, writes: kv.Layer{}, conflicts: f.conflicts, isInSteps: true}
+	folded := &FoldedRows{pool: f.pool, writes: kv.Layer{}, conflicts: f.conflicts, isInSteps: true, trustsVerdicts: f.TrustsVerdicts}
 	for _, group := range f.groupSpilledChanges(after.Catalog) {
 		folded.Tables = make([]*TableChanges, len(group))
 		err := f.pool.Run(len(group), func(index int) (err error) {

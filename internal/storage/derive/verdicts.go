@@ -54,6 +54,14 @@ func (p *parentSet) findVerdict(
 	return nil, false
 }
 
+// hasChildWithVerdict reports whether group, of the changes to the child index of key, adds an entry of a row that can have a verdict.
+func hasChildWithVerdict(key *schema.ForeignKey, changes *kv.Run, group valueGroup) bool {
+	return slices.ContainsFunc(changes.Entries[group.start:group.end], func(change kv.Entry) bool {
+		entry := changes.GetValue(change)
+		return merge.HasMarksEncoding(entry) && merge.DecodeReferenceMarks(key.Child, GetRowKey(key.Child, key.ChildIndex, changes.GetKey(change)), entry).HasVerdicts()
+	})
+}
+
 // isPartial reports whether the parent that is shown under rowKey has merge.VerdictPartial.
 func (p *parentSet) isPartial(rowKey []byte) bool {
 	row := p.loadShownRow(p.reader.Table, rowKey)

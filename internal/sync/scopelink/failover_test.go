@@ -49,6 +49,21 @@ func TestSealedCopyOutlastsARestartOfItsServer(t *testing.T) {
 	}
 }
 
+func TestSealedCopyOfSeveralBlocksOutlastsAPowerLoss(t *testing.T) {
+	t.Parallel()
+	fleet, servers := newTestFleet(t, 2)
+	laptop := fleet.joinNode("laptop", 1)
+	servers[0].insertPatients(1, 3000, 1024)
+	laptop.syncWith(servers[0], localPath)
+	require.Greater(t, laptop.replica.GetStatus().SealedBytes, int64(2*blockBytes))
+	disk := laptop.CopyDisk()
+	laptop.stop()
+	laptop.Restore(disk)
+	laptop.start()
+	laptop.syncWith(servers[1], localPath)
+	storetest.RequireConverged(servers[0].Node, servers[1].Node)
+}
+
 func TestLaptopsWithDifferentSmallCopiesShareOneRowForm(t *testing.T) {
 	t.Parallel()
 	fleet, servers := newTestFleet(t, 2, useSmallParts)

@@ -82,7 +82,7 @@ type receipt struct {
 	ByteCount  int64  `json:"byte_count,omitzero"`
 }
 
-// blockWriter appends to the copies of a receipt that is not yet stored. It stores the full blocks at once.
+// blockWriter appends to the copies of a receipt that is not yet stored. It stores the full blocks at once, for store.Store.SyncLocal.
 type blockWriter struct {
 	store   *store.Store
 	receipt *receipt
@@ -92,7 +92,7 @@ type blockWriter struct {
 func (w *blockWriter) Write(data []byte) (_ int, err error) {
 	w.receipt.ByteCount += int64(len(data))
 	if w.pending = append(w.pending, data...); len(w.pending) >= blockBytes {
-		err = w.store.SetLocal(getBlockKey(w.receipt.EndBlock), w.pending, true)
+		err = w.store.SetLocalBeforeCommit(getBlockKey(w.receipt.EndBlock), w.pending)
 		w.receipt.EndBlock, w.pending = w.receipt.EndBlock+1, nil
 	}
 	return len(data), err
@@ -117,14 +117,14 @@ func (r *Replica) prepareReceipt(before *store.View, source string, received *tr
 			return nil, nil, err
 		}
 	}
-	if _, err := received.copies.WriteTo(output); cmp.Or(err, output.Flush()) != nil {
-		return nil, nil, cmp.Or(err, output.Flush())
+	_, err := received.copies.WriteTo(output)
+	if err := cmp.Or(err, output.Flush(), r.Store.SyncLocal()); err != nil {
+		return nil, nil, err
 	}
 	if len(blocks.pending) > 0 {
 		values[getBlockKey(next.EndBlock)] = blocks.pending
 		next.EndBlock++
 	}
-	var err error
 	values[receiptKey], err = json.Marshal(next)
 	return &next, values, err
 }

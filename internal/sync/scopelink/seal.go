@@ -127,7 +127,9 @@ func (r *Replica) writeSeal(ctx context.Context, output *transferWriter, downloa
 	}
 	return writeSection(output.Writer, func(section io.Writer) error {
 		header := bundle.Header{IsSnapshot: plan.IsRowForm, Vector: view.SelectCommits().ListMissingTips(plan.required)}
-		if plan.IsRowForm {
+		if header.ClusterVersion, err = view.GetClusterVersion(); err != nil {
+			return err
+		} else if plan.IsRowForm {
 			digest := sha256.New()
 			if err := download.GetContent().Write(ctx, digest); err != nil {
 				return err

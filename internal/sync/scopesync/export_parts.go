@@ -17,8 +17,12 @@ import (
 // This file chooses the parts of a full node's download: the shared parts after the request's cursor, and a new part with the rest.
 // See journal/scope-parts.md.
 
-// overheadDivisor bounds what shared parts add to the records that a node needs, as a fraction of those.
-const overheadDivisor = 3
+const (
+	// overheadDivisor bounds what shared parts add to the records that a node needs, as a fraction of those.
+	overheadDivisor = 3
+	// maxComparedKeyCount is about the number of sampled keys from which a request estimates that.
+	maxComparedKeyCount = 2048
+)
 
 func isWithinOverhead(sentCount, neededCount int) bool {
 	return sentCount-neededCount <= neededCount/overheadDivisor
@@ -234,8 +238,12 @@ func (c *partChoice) shareParts(chain []*sharedPart) (isShared bool, _ error) {
 // isWorthSharing compares the records in the parts of samples with those that the receiver needs.
 func (c *partChoice) isWorthSharing(samples []*keySample) (bool, error) {
 	isWhole, sentCount, isNeeded := c.download.header.isWhole, 0, map[derive.RowID]bool{}
+	sampledCount := 0
+	for _, sample := range samples {
+		sampledCount += len(sample.listChanges())
+	}
 	for index, sample := range samples {
-		changes := sample.listChanges()
+		changes := sample.selectChanges(uint64(1 + sampledCount/maxComparedKeyCount))
 		sentCount += len(changes)
 		if isWhole && index == 0 && c.canOmitKnownRecords() {
 			var err error

@@ -63,7 +63,8 @@ func (j *installation) replaceRecords() error {
 		}
 		tasks, decodedBytes = append(tasks, derive.FoldTask{Table: next.table, Run: next.run}), decodedBytes+next.measureDecodedBytes()
 		if fold == nil && (j.isWhole || j.hasAnyTableOrder || j.changeCount > maxInMemoryChangeCount || decodedBytes > stepBytes/8) {
-			fold = j.ingestion.NewFold(derive.StepSize(stepBytes / 3)) // a scoped laptop has half the memory of a full one
+			fold = j.ingestion.NewFold(derive.StepSize(stepBytes / 8)) // a scoped laptop has half the memory of a full one
+			fold.TrustsVerdicts = len(j.tail) == 0
 		}
 		if fold == nil || decodedBytes < stepBytes/32 {
 			return nil

@@ -129,6 +129,16 @@ func (s *keySample) addChanges(changes []scoping.Change) {
 	}
 }
 
+// selectChanges returns about one of divisor of the changes, with the same keys in each sample.
+func (s *keySample) selectChanges(divisor uint64) (selected []scoping.Change) {
+	for _, change := range s.listChanges() {
+		if xxhash.Sum64String(change.Key)/s.interval%divisor == 0 {
+			selected = append(selected, change)
+		}
+	}
+	return selected
+}
+
 // listChanges returns a slice that the caller must not modify.
 func (s *keySample) listChanges() []scoping.Change {
 	s.mutex.Lock()

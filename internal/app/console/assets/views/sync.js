@@ -50,8 +50,9 @@ function renderSummary(variant, title, ...content) {
 }
 
 /** A complete link can lag by seconds, so safety also needs every commit and lazy value to be confirmed. @param {NodeStatus} status */
-export function formatClosingAdvice({ sync, ready, prefetch, unconfirmed_commit_count: commitCount, unconfirmed_value_count: valueCount }) {
+export function formatClosingAdvice({ sync, ready, prefetch, scope, unconfirmed_commit_count: commitCount, unconfirmed_value_count: valueCount }) {
   const unconfirmedCount = commitCount + valueCount;
+  if (scope && sync.state === 'syncing' && unconfirmedCount === 0) return 'The edits of this computer are safe on another node. Keep it open to receive the rest.';
   if (prefetch || sync.state === 'syncing' || (sync.state === 'complete' && unconfirmedCount > 0)) return 'Keep this computer open and connected.';
   if (sync.state === 'interrupted' || sync.problem || !sync.complete_as_of || !ready || unconfirmedCount > 0) {
     return 'Sync before you take this computer offline. Closing it loses nothing that is saved.';
