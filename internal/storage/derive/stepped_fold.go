@@ -3,6 +3,7 @@ package derive
 import (
 	"cmp"
 	"maps"
+	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -51,6 +52,10 @@ type SteppedFold struct {
 	workers   errgroup.Group
 	syncing   errgroup.Group // closes the steps' tables, so that no worker waits for an fsync
 	hasFailed atomic.Bool
+	// These are for prefetchChildren, which isEnding stops.
+	prefetching   sync.WaitGroup
+	prefetchSlots chan struct{}
+	isEnding      atomic.Bool
 
 	// pending has the steps whose index changes are in memory, and pendingBytes the size of those.
 	pending           []*stepOutput
@@ -78,7 +83,7 @@ type stepOutput struct {
 // NewSteppedFold returns a fold on top of result. The caller ends it with finish or wait.
 func NewSteppedFold(pool concurrent.Pool, size StepSize, result *Delta, spilled *kv.Spill) *SteppedFold {
 	f := &SteppedFold{
-		pool: pool, size: size, result: result, spilled: spilled,
+		pool: pool, size: size, result: result, spilled: spilled, prefetchSlots: make(chan struct{}, childPrefetcherCount),
 		counts: maps.Clone(result.After.Counts), conflicts: map[commit.TableID][]*conflictChanges{},
 	}
 	if rebuilt := result.After.Spilled; rebuilt != nil { // the entries of new indexes, which no step reads
@@ -135,6 +140,7 @@ func (f *SteppedFold) runStep(step FoldStep, output *stepOutput) error {
 			if len(folded.claims.Entries) > 0 {
 				f.hasClaims.Store(true)
 			}
+			f.prefetchChildren(task.Table, folded.indexChanges[len(task.Table.Indexes)])
 			output.tasks = append(output.tasks, folded)
 			f.pendingBytes.Add(int64(folded.measure()))
 		}
@@ -146,7 +152,11 @@ func (f *SteppedFold) runStep(step FoldStep, output *stepOutput) error {
 }
 
 // Wait returns the first error of the started steps, once they have ended and their tables are closed.
-func (f *SteppedFold) Wait() error { return cmp.Or(f.workers.Wait(), f.syncing.Wait()) }
+func (f *SteppedFold) Wait() error {
+	f.isEnding.Store(true)
+	defer f.prefetching.Wait()
+	return cmp.Or(f.workers.Wait(), f.syncing.Wait())
+}
 
 // combinePending waits for the pending steps and returns their changes, except for rows, counts and conflicts.
 // A fold with claims spills all of those.

@@ -15,6 +15,12 @@ func (s State) NewProbeCursor(target Space) Cursor {
 	return all
 }
 
+// HasLookupCaches reports whether the state is that of a database with a key filter, complete or not.
+func (s State) HasLookupCaches() bool {
+	checked, isChecked := s.Snapshot.(*checkedSnapshot)
+	return isChecked && checked.database.lookups != nil
+}
+
 // probeCursor reads only the pending writes if the filter excludes the sought key.
 type probeCursor struct {
 	Cursor       // one of the next two
