@@ -70,6 +70,13 @@ func ReserveCore() { cores.reservedUntil.Store(new(time.Now().Add(reservationPer
 // IsCoreReserved reports whether ReserveCore was called in the last second.
 func IsCoreReserved() bool { return cores.isReserved() }
 
+// HasBulkWork reports whether any goroutine does or awaits bulk work.
+func HasBulkWork() bool {
+	cores.mutex.Lock()
+	defer cores.mutex.Unlock()
+	return cores.busyCount+cores.transferCount+len(cores.waiting) > 0
+}
+
 // AddBusyCores counts the start (1) or end (-1) of bulk work that must not wait, like a compaction.
 func AddBusyCores(delta int) { cores.updateCounts(func() { cores.busyCount += delta }) }
 

@@ -36,7 +36,6 @@ type DB struct {
 	rows                rowCache
 	resident            residentRows
 	lookups             *lookupCaches // nil without a budget
-	largeMergeCount     atomic.Int32
 	emptyRanges         EmptyRanges
 	releasedSnapshots   snapshotCloser
 	nextStagingID       atomic.Uint64

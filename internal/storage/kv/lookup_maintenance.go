@@ -10,7 +10,8 @@ import (
 )
 
 const (
-	// Maintenance starts once no large merge has run, and no table has changed, for maintenanceDelay, or else after maxMaintenanceDelay.
+	// Maintenance starts once no bulk work has been seen, and no table has changed, for maintenanceDelay, or else after maxMaintenanceDelay.
+	idlePollInterval    = 250 * time.Millisecond
 	maintenanceDelay    = 5 * time.Second
 	maxMaintenanceDelay = time.Minute
 	// The stored copies are replaced at most once in minSaveInterval, and while the tables keep changing in busySaveInterval.
@@ -60,13 +61,13 @@ func (c *lookupCaches) waitForMaintenance(ctx context.Context, isRetryDue bool) 
 		case <-ctx.Done():
 		}
 	}
-	for deadline := time.Now().Add(maxMaintenanceDelay); time.Now().Before(deadline); {
-		tables, wasMerging := c.database.DebugCurrentVersion(), c.database.largeMergeCount.Load() > 0
-		if concurrent.Sleep(ctx, maintenanceDelay) != nil {
-			break
+	start, tables := time.Now(), c.database.DebugCurrentVersion()
+	for idleSince := start; concurrent.Sleep(ctx, idlePollInterval) == nil; {
+		if current := c.database.DebugCurrentVersion(); current != tables || concurrent.HasBulkWork() {
+			tables, idleSince = current, time.Now()
 		}
-		isIdle = !wasMerging && c.database.largeMergeCount.Load() == 0 && c.database.DebugCurrentVersion() == tables
-		if isIdle || c.completeFilter.Load() == nil {
+		if isIdle = time.Since(idleSince) >= maintenanceDelay; isIdle || time.Since(start) >= maxMaintenanceDelay ||
+			time.Since(start) >= maintenanceDelay && c.completeFilter.Load() == nil {
 			break
 		}
 	}

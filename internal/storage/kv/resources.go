@@ -12,10 +12,8 @@ const (
 // ClaimResources prepares the store for a large merge, until release is called.
 func (d *DB) ClaimResources() (release func()) {
 	d.Disk.Compactions.SetMerging(true)
-	d.largeMergeCount.Add(1)
 	restoreCache := d.ShrinkCache()
 	return func() {
-		d.largeMergeCount.Add(-1)
 		restoreCache()
 		d.Disk.Compactions.SetMerging(false)
 	}
