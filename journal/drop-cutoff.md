@@ -35,3 +35,8 @@ The cost is that an unmodified migration stops at its first drop, and that a wri
 
 Node-local tables keep a record of a copying statement. Their rows on other nodes are in no commit, so no cutoff can list them, and listing them at every drop would make each cache a conflict.
 Several connections that empty the old table on main still open a conflict for each row; a branch avoids that.
+
+## Effect on ordinary work
+
+The script of ordinary work ran once with the three rules, with the stock table `shared_writable` and a global cutoff before each migration. Its 9,600 transactions and seven migrations had no refusal, and the conflicts of
+release 5: 30 for equal numbers, and 59 for an added foreign key.

@@ -48,7 +48,8 @@ SCHEMA = [
     "CALL mesh_set_policy('patients', 'last_seen', 'latest')",
     "CALL mesh_set_policy('photos', 'image', 'lazy')",
     "CALL mesh_set_scope_root('patients', 'clinic_id')",
-    *(f"CALL mesh_set_scope_table('{table}', 'shared')" for table in ("events", "drugs", "counters")),
+    *(f"CALL mesh_set_scope_table('{table}', 'shared_writable')" for table in ("drugs", "counters")),
+    "CALL mesh_set_scope_table('events', 'shared')",
     *(f"CALL mesh_set_scope('{scope}', '[{clinic}]')" for scope, clinic in CLINIC_BY_SCOPE.items()),
 ]
 

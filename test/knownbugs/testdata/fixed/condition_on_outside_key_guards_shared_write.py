@@ -13,7 +13,7 @@ BODY: str = f"DELETE FROM reminders WHERE {IS_ABSENT}" if IS_CONTROL else f"IF {
 server = create_clinic_server(
     "CREATE TABLE reminders (id INT PRIMARY KEY)",
     "INSERT INTO reminders VALUES (20)",
-    "CALL mesh_set_scope_table('reminders', 'shared')",
+    "CALL mesh_set_scope_table('reminders', 'shared_writable')",
     f"CREATE PROCEDURE delete_reminder() BEGIN {BODY}; END",
 )
 laptop = create_north_laptop(server)

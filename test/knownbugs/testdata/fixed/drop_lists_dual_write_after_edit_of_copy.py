@@ -8,6 +8,7 @@ from harness import IS_CONTROL, create_cluster, report_result
 from queries import list_conflicts
 
 (node,) = create_cluster(1, "CREATE TABLE patients (id INT PRIMARY KEY, phone VARCHAR(20))", "INSERT INTO patients VALUES (1, '1'), (2, '2'), (3, '3')")
+node.set_drop_cutoff()
 node.commit_statements("ALTER TABLE patients ADD mobile VARCHAR(30)", "UPDATE patients SET mobile = phone")
 node.commit_statements(*(f"UPDATE patients SET phone = '{key}0', mobile = '{key}0' WHERE id = {key}" for key in (1, 2, 3)))
 if not IS_CONTROL:

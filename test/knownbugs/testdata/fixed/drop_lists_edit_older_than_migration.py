@@ -8,6 +8,7 @@ from harness import IS_CONTROL, create_cluster, report_result
 if not IS_CONTROL:
     server.open_connection().run_query("SELECT * FROM doses")
 server.run_query("UPDATE doses SET grams = 9 WHERE id = 1")
+server.set_drop_cutoff()
 migration = server.open_connection()
 migration.run_query("ALTER TABLE doses ADD milligrams INT")
 for (row_id,) in migration.run_query("SELECT id FROM doses"):

@@ -10,5 +10,6 @@ from queries import list_conflicts
 (node,) = create_cluster(1, "CREATE TABLE visits (id INT PRIMARY KEY, note VARCHAR(20))", "INSERT INTO visits VALUES (1, 'x'), (2, 'y'), (3, 'z')", "CREATE TABLE archive LIKE visits")
 if not IS_CONTROL:
     node.run_query("INSERT INTO archive VALUES (9, 'paper')")
+node.set_drop_cutoff()
 node.commit_statements("INSERT INTO archive SELECT * FROM visits WHERE id < 3", "DELETE FROM visits WHERE id < 3", "DROP TABLE visits")
 report_result(not list_conflicts(node), "no conflict", list_conflicts(node))

@@ -9,6 +9,7 @@ from queries import count_conflicts
 (a,) = create_cluster(1, "CREATE TABLE job_log (id INT PRIMARY KEY, message TEXT)", "INSERT INTO job_log VALUES (1, 'started')")
 a.run_query("CREATE TABLE staging (id INT PRIMARY KEY, amount INT, note TEXT)")
 a.run_query("INSERT INTO staging VALUES " + ", ".join(f"({row_id}, 1, 'first file')" for row_id in range(200)))
+a.set_drop_cutoff()
 a.run_query("SELECT SUM(amount) FROM staging")
 if not IS_CONTROL:
     a.run_query("INSERT INTO job_log VALUES (2, 'first file checked')")

@@ -15,6 +15,7 @@ TABLE_DEFINITION = "CREATE TABLE visits (id INT PRIMARY KEY, note VARCHAR(40))"
 a, b = create_cluster(2, TABLE_DEFINITION, "INSERT INTO visits VALUES (1, 'yesterday')", "INSERT INTO visits VALUES (2, 'today')", "CALL mesh_branch('last_night')")
 header = "" if IS_CONTROL else "CREATE DATABASE /*!32312 IF NOT EXISTS*/ `main`;\nUSE `main`;\n"
 dump = f"{header}DROP TABLE IF EXISTS `visits`;\n{TABLE_DEFINITION};\nINSERT INTO `visits` VALUES (1, 'yesterday');\n"
+a.set_drop_cutoff()
 result = subprocess.run([harness.BINARY, "sql", "--data", a.directory, "--branch", "last_night"], input=dump, capture_output=True, text=True)
 sync_nodes(a, b)
 notes = try_statement(b, "SELECT note FROM visits ORDER BY id")

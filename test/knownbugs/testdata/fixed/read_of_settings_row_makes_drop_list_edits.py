@@ -19,5 +19,6 @@ if not IS_CONTROL:
     client.run_query("INSERT INTO logins VALUES (4)")
 client.close_socket()
 a.open_connection().run_query("UPDATE settings SET theme = 'dark' WHERE id = 1")
+a.set_drop_cutoff()
 a.commit_statements("CREATE TABLE new_settings LIKE settings", "INSERT INTO new_settings SELECT * FROM settings", "DROP TABLE settings")
 report_result(not list_conflicts(a), "no conflict", list_conflicts(a))

@@ -9,5 +9,6 @@ from shared_totals import compare_shared_totals
 
 LOOKUP = "SET found_dose = COALESCE((SELECT dose FROM visits WHERE note = 'SOUTH note'), 0)" if IS_CONTROL else "SELECT dose INTO found_dose FROM visits WHERE note = 'SOUTH note'"
 compare_shared_totals(
-    f"DECLARE found_dose INT DEFAULT 0; {LOOKUP}; UPDATE totals SET total = found_dose;"
+    f"DECLARE found_dose INT DEFAULT 0; {LOOKUP}; UPDATE totals SET total = found_dose;",
+    "CALL mesh_set_scope_table('totals', 'shared_writable')",
 )

@@ -4,6 +4,6 @@
 
 **Cause.** Not traced. The build before those fixes does the same.
 
-**Open.** There was no time to attempt a fix. No value is lost.
+**Fix.** It ended with the tracker of copies: a drop now [covers all commits of its connection](../drop-cutoff.md), reverts included.
 
-**Test.** `open/drops/reverted_own_insert_is_listed_by_drop.py`.
+**Test.** `fixed/reverted_own_insert_is_listed_by_drop.py`.
