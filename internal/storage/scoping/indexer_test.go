@@ -180,26 +180,6 @@ func TestSchemaChangeDecidesOnlyTablesWithAnotherSignature(t *testing.T) {
 	assert.Empty(t, s.listChanges("0"))
 }
 
-func TestSignatureIgnoresViewsAndPins(t *testing.T) {
-	s := newIndexedServer(t)
-	getSignatureAfter := func(statement string) uint64 {
-		s.Run(statement)
-		view, definitions, err := scoping.AcquireDefinitions(s.Store, s.GetScopeDefinitions)
-		require.NoError(t, err)
-		defer view.Release()
-		membership, err := scoping.NewMembership(view, definitions, "0")
-		require.NoError(t, err)
-		return membership.GetSignature()
-	}
-	signature := getSignatureAfter("SELECT 1")
-	assert.Equal(t, signature, getSignatureAfter("CREATE VIEW report AS SELECT 1;\nCALL mesh_pin_row('0', 'patients', 'id', '1');\nCALL mesh_set_scope('1', '[1, 2]')"))
-	for _, statement := range []string{"CALL mesh_set_scope('0', '[0, 1]')", "CALL mesh_set_scope_table('drugs', 'full_only')", "ALTER TABLE visits DROP COLUMN weight"} {
-		previous := signature
-		signature = getSignatureAfter(statement)
-		assert.NotEqual(t, previous, signature, statement)
-	}
-}
-
 func TestNewValueOrPinCostsItsRows(t *testing.T) {
 	s := newIndexedServer(t)
 	s.Run("CALL mesh_pin_row('0', 'patients', 'id', '1')")
@@ -296,7 +276,7 @@ func TestWriteDuringPassReachesRowThatThePassAdds(t *testing.T) {
 		s.Run(statement)
 		s.listChanges("1")
 	}
-	require.NoError(t, runPass())
+	require.NoError(t, runPass(false))
 	assert.Len(t, s.listChanges("0"), 3)
 }
 

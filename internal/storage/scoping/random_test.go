@@ -61,7 +61,7 @@ type passHistory struct {
 	other   *scopetest.Node
 	laptops []*scopetest.Node
 	// running has the result of StartPass for each scope with an unfinished pass.
-	running map[string]func() error
+	running map[string]func(bool) error
 	// records has the fingerprints that a node would hold after each scope's listed changes.
 	records map[string]map[derive.RowID]uint64
 	steps   []string
@@ -85,9 +85,10 @@ func (h *passHistory) runStatement(node *scopetest.Node, statements ...string) {
 func (h *passHistory) finishPasses(names ...string) {
 	for _, name := range names {
 		if runPass := h.running[name]; runPass != nil {
-			h.steps = append(h.steps, "end of the pass of "+name)
+			fails := h.random.IntN(4) == 0
+			h.steps = append(h.steps, fmt.Sprintf("end of the pass of %s, fails=%t", name, fails))
 			delete(h.running, name)
-			require.NoError(h.t, runPass())
+			require.NoError(h.t, runPass(fails))
 		}
 	}
 }
@@ -193,7 +194,7 @@ func TestRandomPasses(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*historyCount; seed++ {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
-			h := &passHistory{random: rand.New(rand.NewPCG(seed, 0)), running: map[string]func() error{}, records: map[string]map[derive.RowID]uint64{}}
+			h := &passHistory{random: rand.New(rand.NewPCG(seed, 0)), running: map[string]func(bool) error{}, records: map[string]map[derive.RowID]uint64{}}
 			configure := func(options *store.Options) {
 				options.Logger, options.Now = slog.New(slog.DiscardHandler), func() time.Time { return time.Date(2027, 1, 1, 0, 0, len(h.steps), 0, time.UTC) }
 			}

@@ -85,17 +85,6 @@ func (m *Membership) withoutView() *Membership {
 	return kept
 }
 
-// GetSignature identifies the rules, the definitions of the tables with members, and the scope's values. Views, accounts and pins do not change it.
-func (m *Membership) GetSignature() (signature uint64) {
-	for _, rule := range m.Rules.Ordered {
-		signature += rule.GetSignature().Hash()
-	}
-	for component := range m.values {
-		signature += xxhash.Sum64String(component)
-	}
-	return signature
-}
-
 // Selector decides the records of a Membership. It is not safe for concurrent use.
 type Selector struct {
 	*Membership
