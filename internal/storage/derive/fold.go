@@ -190,7 +190,7 @@ func (f *RowUpdater) EditRow(key []byte, edit func(*merge.Record) error) error {
 		f.reportTombstoneChange(key, stored, encoded)
 	}
 	if f.observer != nil {
-		f.observer.ObserveRecord(key, stored, encoded)
+		f.observer.ObserveRecord(key, stored, encoded, f.row.IsPlain())
 	}
 	if f.reportsLazyValues() {
 		return f.base.ReportLazyValue.VisitRecord(f.Table.ID, key, &f.row)

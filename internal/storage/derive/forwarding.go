@@ -153,7 +153,7 @@ func (f *RowUpdater) updateForwarding(before, after *rowFinder, changes *kv.Run,
 
 func (f *RowUpdater) writeForwarding(key, stored []byte, forwarding merge.Forwarding) {
 	if f.observer != nil {
-		f.observer.ObserveRecord(key, nil, nil)
+		f.observer.ObserveRecord(key, nil, nil, false)
 	}
 	_, record := merge.SplitForwarding(stored)
 	encoded := forwarding.Wrap(record)

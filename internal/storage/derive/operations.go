@@ -134,7 +134,7 @@ func foldOperations(updater *RowUpdater, operations []stampedOperation) error {
 			}
 			applied := pending[0].stamp.Dot
 			if updater.observer != nil {
-				updater.observer.ObserveOperation(applied)
+				updater.observer.ObserveOperation(applied, &updater.operation)
 			}
 			if pending = pending[1:]; len(pending) == 0 || !bytes.Equal(getOperationKey(pending[0].encoded), updater.operation.Key) {
 				if updater.Table.IsLocal && len(row.Versions) == 0 {

@@ -45,10 +45,11 @@ type Observer interface {
 
 // TaskObserver receives the writes of one FoldTask, in ascending key order. It must not keep its arguments.
 type TaskObserver interface {
-	// ObserveOperation receives the commit of each operation that is applied to the record of the next ObserveRecord.
-	ObserveOperation(dot causal.Dot)
+	// ObserveOperation receives each operation that is applied to the record of the next ObserveRecord, and its commit.
+	ObserveOperation(dot causal.Dot, operation *commit.Operation)
 	// ObserveRecord receives the stored values of key before and after an edit. Both are nil if only its merge.Forwarding has changed.
-	ObserveRecord(key, before, after []byte)
+	// isPlain is merge.Record.IsPlain after the edit.
+	ObserveRecord(key, before, after []byte, isPlain bool)
 	// FinishTask is called unless the task fails.
 	FinishTask()
 }

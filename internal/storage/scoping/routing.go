@@ -209,21 +209,23 @@ func (t *routingTask) run() (err error) {
 	rows := t.selector.newRowReader(rule, len(t.positions), len(t.table.sorted))
 	defer rows.close(&err)
 	var record merge.Record
-	routedCount := int64(0)
+	routedCount, ownerColumns := int64(0), maskOwnerColumns(rule)
 	for remaining := t.positions; len(remaining) > 0 && t.selector.err == nil; routedCount++ {
 		count := 1
 		for count < len(remaining) && t.table.haveSameKey(remaining[0], remaining[count]) {
 			count++
 		}
-		routed, previous := t.combineEdits(remaining[:count])
-		if remaining = remaining[count:]; rule.HasMembers() {
+		routed, previous, columns := t.combineEdits(remaining[:count])
+		if remaining = remaining[count:]; !rule.HasMembers() {
+			routed.stored = nil // no later write would replace it
+		} else if columns&ownerColumns == 0 && (rule.OwnerKey == nil || !t.table.conflictingKeys.mayHaveKey(rule.Table.ID, routed.key)) {
+			t.routeUnmovedRecord(routed.key)
+		} else {
 			stored := rows.read(routed)
 			t.routeRecord(t.selector.decodeInto(&record, rule.Table, routed.key, stored, false), previous)
 			if routed.stored == nil && len(t.marked) > 0 && len(stored) <= maxCopiedRecordBytes && t.copyableBytes.Add(-int64(len(stored))) >= 0 {
 				routed.stored = bytes.Clone(stored)
 			}
-		} else {
-			routed.stored = nil // no later write would replace it
 		}
 		for _, marked := range t.marked {
 			if t.candidates[marked] == nil && len(t.candidates) == 0 {
@@ -244,10 +246,11 @@ func (t *routingTask) run() (err error) {
 }
 
 // combineEdits returns the candidate for the edits of one record, and sets marked to the subscriptions of their writers.
-func (t *routingTask) combineEdits(positions []extsort.Keyed[runPosition]) (combined candidate, previous previousState) {
+func (t *routingTask) combineEdits(positions []extsort.Keyed[runPosition]) (combined candidate, previous previousState, columns columnMask) {
 	t.marked, t.writers = t.marked[:0], t.writers[:0]
 	for _, position := range positions {
 		run, index := &t.table.runs[position.Item.run], int(position.Item.index)
+		columns |= run.edits[index].columns
 		if combined.stored, previous = nil, max(previous, run.edits[index].previous); run.hasValidCopies {
 			combined.stored = run.rows.GetValue(run.rows.Entries[index])
 		}
@@ -262,7 +265,7 @@ func (t *routingTask) combineEdits(positions []extsort.Keyed[runPosition]) (comb
 		}
 	}
 	combined.key, combined.isCreated, combined.isRouted = t.table.getKey(positions[0].Item), previous == previousAbsent, true
-	return combined, previous
+	return combined, previous, columns
 }
 
 func (t *routingTask) addSubscription(marked *subscription) {
@@ -274,6 +277,32 @@ func (t *routingTask) addSubscription(marked *subscription) {
 // addScopesOf marks the current record for the scopes that the filter has for a key or an owner.
 func (t *routingTask) addScopesOf(table commit.TableID, key []byte) {
 	t.filter.visitSlots(hashKey(table, key), func(slot int) { t.addSubscription(t.subscriptions[slot]) })
+}
+
+// maskOwnerColumns returns the columns whose writes can give a plain record of rule another owner.
+func maskOwnerColumns(rule *scope.Rule) columnMask {
+	if rule.Kind == scope.KindDropped {
+		return allColumns
+	}
+	mask := maskColumn(commit.PresenceColumn) | maskColumn(commit.KeyColumn) | maskColumn(commit.SeparationColumn)
+	for _, position := range rule.Positions {
+		mask |= maskColumn(rule.Table.Columns[position].ID)
+	}
+	return mask
+}
+
+// routeUnmovedRecord is routeRecord for a plain record that keeps its owners and is no orphan. It needs no decoding: besides the scopes that hold
+// the record, only one that has written it can gain it.
+func (t *routingTask) routeUnmovedRecord(key []byte) {
+	table := t.table.rule.Table.ID
+	if t.table.rule.Kind == scope.KindShared {
+		t.addSubscription(t.byName[sharedName])
+		return
+	}
+	for _, writer := range t.marked {
+		t.elements = append(t.elements, newFilterElement(table, key, writer.slot))
+	}
+	t.addScopesOf(table, key)
 }
 
 // routeRecord completes marked, and adds the filter's elements and the owner index's entries for record.

@@ -64,7 +64,16 @@ type recordRun struct {
 type recordEdit struct {
 	writerEnd uint32 // in recordRun.writers
 	previous  previousState
+	// columns is allColumns, unless the edit has only written its own values to cells of a plain record.
+	columns columnMask
 }
+
+// columnMask is a superset of some columns.
+type columnMask uint64
+
+const allColumns = ^columnMask(0)
+
+func maskColumn(id commit.ColumnID) columnMask { return 1 << (id % 64) }
 
 // previousState describes a record before its edit.
 type previousState uint8
@@ -79,7 +88,7 @@ const (
 
 func (r *recordRun) addRecord(key, stored []byte, previous previousState) {
 	r.rows.Add(key, stored)
-	r.edits = append(r.edits, recordEdit{uint32(len(r.writers)), previous})
+	r.edits = append(r.edits, recordEdit{uint32(len(r.writers)), previous, allColumns})
 }
 
 func (r *recordRun) getWriterStart(index int) uint32 {
@@ -181,6 +190,7 @@ type taskObserver struct {
 	write             *write
 	copiesRecords     bool
 	hasUnknownWriters bool
+	columns           columnMask // of the next record
 }
 
 var taskObserverPool = sync.Pool{New: func() any { return new(taskObserver) }}
@@ -188,16 +198,26 @@ var taskObserverPool = sync.Pool{New: func() any { return new(taskObserver) }}
 // StartTask implements derive.Observer.
 func (w *write) StartTask(table *schema.Table) derive.TaskObserver {
 	task := taskObserverPool.Get().(*taskObserver)
-	task.write, task.table, task.hasUnknownWriters = w, table.ID, false
+	task.write, task.table, task.hasUnknownWriters, task.columns = w, table.ID, false, 0
 	task.copiesRecords = w.queue.storedBytes.Load()+w.storedBytes.Load() < w.queue.maxStoredBytes
 	return task
 }
 
 // ObserveOperation implements derive.TaskObserver.
-func (t *taskObserver) ObserveOperation(dot causal.Dot) { t.writers = append(t.writers, dot) }
+func (t *taskObserver) ObserveOperation(dot causal.Dot, operation *commit.Operation) {
+	t.writers = append(t.writers, dot)
+	for index := range operation.Supersedes {
+		t.columns |= maskColumn(operation.Supersedes[index].Column)
+	}
+	for index := range operation.Writes {
+		if t.columns |= maskColumn(operation.Writes[index].Column); !operation.Writes[index].Origin.IsZero() { // its author can be of any scope
+			t.columns = allColumns
+		}
+	}
+}
 
 // ObserveRecord implements derive.TaskObserver.
-func (t *taskObserver) ObserveRecord(key, before, after []byte) {
+func (t *taskObserver) ObserveRecord(key, before, after []byte, isPlain bool) {
 	previous, hasOperation := previousRegular, int(t.getWriterStart(len(t.edits))) < len(t.writers)
 	if before == nil && after != nil {
 		previous = previousAbsent
@@ -205,12 +225,16 @@ func (t *taskObserver) ObserveRecord(key, before, after []byte) {
 		previous = previousUnknown
 	}
 	t.hasUnknownWriters = t.hasUnknownWriters || !hasOperation && (before != nil || after != nil)
+	keepsOwners := hasOperation && isPlain && previous == previousRegular && !merge.HasForwardingEncoding(after)
 	// The parts that are stored apart can be gone when an outdated copy is routed.
 	if !hasOperation || !t.copiesRecords || len(after) > maxCopiedRecordBytes || merge.HasLargeValuesEncoding(after) || merge.HasArchiveEncoding(after) ||
 		merge.HasForwardingEncoding(after) {
 		after = nil
 	}
-	t.addRecord(key, after, previous)
+	if t.addRecord(key, after, previous); keepsOwners {
+		t.edits[len(t.edits)-1].columns = t.columns
+	}
+	t.columns = 0
 }
 
 // FinishTask implements derive.TaskObserver.
