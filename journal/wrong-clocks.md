@@ -27,7 +27,7 @@ their original. Otherwise a commit is byte for byte what it was.
 **Reporting.** The greeting already measured each peer's offset. It is now in `status`, `members`, the metrics and the console. A jump of the wall clock ends the lasting links, since a corrected
 clock would otherwise stay reported until the next connection. Adjusting the offset by the jump instead would take every sleep for a wrong clock.
 
-**Checked.** 400 histories of `-survey clocks`, which starts with a commit from a year ahead, passed the intent oracle.
+**Checked.** Of 1,400 histories of `-survey clocks`, which starts with a commit from a year ahead, one failed the intent oracle, by [a fault that needs no wrong clock](bugs/undone-revert-shows-merge-that-had-lost.md).
 
 **Limits.** A node that has a wrong clock and has not connected since still orders its own writes by it. Writes of the previous release record no time, so theirs count as late as their commit's clock.
 A member's offset is known only to the nodes that it has connected to.

@@ -12,8 +12,10 @@ import (
 // This file holds the rules for reverts and merges in a column with the policy max or latest; see policy.go.
 
 // isOlderWrite reports whether version, of a column with the policy latest, loses to written. A merge displaces no SQL write.
+// Two writes to which keepSettledOrder has given one clock keep the order of their priorities.
 func (p *Planner) isOlderWrite(version, written *Version) bool {
-	return version.isOfOtherRow() || !version.isLaterThan(written) &&
+	isSettledAbove := version.Priority > written.Priority && version.getWriteClock() == written.getWriteClock() && version.GetOrigin() != written.GetOrigin()
+	return version.isOfOtherRow() || !version.isLaterThan(written) && !isSettledAbove &&
 		(p.stamp.Kind != commit.KindMerge && written.Kind != commit.KindMerge || version.Priority != commit.Direct)
 }
 
