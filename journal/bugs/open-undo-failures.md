@@ -16,6 +16,7 @@ Three later changes to `max`, two of those fixes among them, passed only 2,000 f
 | `keys` 31103328 | A key shows beside a drug and dose that nobody wrote with it. No value is lost. | The key's update was reverted after `keep` had settled the row under the other key. |
 | `mixed` 42045632 | An allergy's key update is neither in effect nor in a conflict. | The oracle's. The row was a hidden duplicate when a later statement moved all allergies of that patient, and went with them, as its `unique` conflict shows. The oracle follows only visible rows. |
 | `cell` 486 | Under `max`, a write and its revert close a conflict without a decision, and show its greater value. The lower one's author had seen that value only in the conflict. | The greater value was a revert's copy that yielded to the lower write. The next revert marks it as the greatest, because the lower write had lost to the reverted one. Reproduced on real nodes. There was no time for a fix. |
+| `cell` 74000134 | Two nodes with equal tables preview a revert differently: only one counts an unapplied value. | Not traced. |
 | `collisions` 33002237, 33002250 | Undoing the revert of a separation hides an edit, in a conflict. | The oracle's. The edit was written for the insert that leaves, so it must not show on the row that stays. |
 | `collisions` 33002755, 33000075 | The same, after the other inserts were separated meanwhile. | The product's, and visible. The revert moves only the values that the first separation had moved, so a `delete` conflict of the vacated key holds the later edit. No fix was tried. |
 | `collisions` 33000462, 33001228 | `separate` gives the new key in a conflict. | A needless conflict. The revert of an earlier separation was withheld, so its row is still shown. The second one reuses that row, and leaves its former key and pending deletion in conflicts. No fix was tried. |

@@ -133,6 +133,7 @@ func TestOpenIntentHistoriesStillFail(t *testing.T) {
 		{"collisions", 61001821, "incomplete separation"},
 		{"collisions", 61002936, "incomplete separation"},
 		{"collisions", 61004689, "incomplete separation"},
+		{"cell", 74000134, "error"},
 		{"cell", 486, "lost write"},
 	} {
 		t.Run(fmt.Sprint(history.workload, "/seed=", history.seed), func(t *testing.T) {
