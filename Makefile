@@ -41,13 +41,14 @@ SIMULATOR := ./internal/testing/sim
 SEQUENTIAL_HISTORIES := Intent|SavedStore|CopyMigrationOrders|(Policy|Sum|SumRevert|Constraint)(Histor|Regressions)|SurveyRegressions
 
 test-packages: bin/shard
-	$(call run-sharded,10) $(TESTFLAGS) $$(go list ./... | grep -v -e '^meshdb/test/' -e '/testing/sim$$' -e '/testing/sim/scoped$$')
+	$(call run-sharded,10) $(TESTFLAGS) $$(go list ./... | grep -v -e '^meshdb/test/' -e '/testing/sim$$' -e '/testing/sim/scoped$$' -e '/testing/sim/mesh$$')
 
 test-simulator: bin/shard
 	$(call run-sharded,1) -skip '$(SEQUENTIAL_HISTORIES)' $(TESTFLAGS) $(SIMULATOR)
 
 test-histories: bin/shard
 	$(call run-sharded,1) -run '$(SEQUENTIAL_HISTORIES)' $(filter-out -race,$(TESTFLAGS)) $(SIMULATOR)
+	$(call run-sharded,10) $(filter-out -race,$(TESTFLAGS)) $(SIMULATOR)/mesh
 
 test-scoped-simulator: bin/shard
 	$(call run-sharded,1) -skip OpenScopedHistories $(TESTFLAGS) $(SIMULATOR)/scoped
