@@ -117,6 +117,12 @@ func (m *Machine) limitLiveBatch(segments []*pendingSegment) (_ []*pendingSegmen
 	return segments, false
 }
 
+// isOversized reports whether the response is several times what a congested link requests, as after one large transaction.
+// Another request may then pass it.
+func (r *request) isOversized() bool {
+	return r.remainingBytes > max(readAheadBytes, 4*congestedRequestWindowCount*int64(r.link.machine.getCongestedWindow()))
+}
+
 // getRequestedCommitCount returns the size at which a request on a congested link ends. A larger one would claim commits that
 // other neighbours could send meanwhile, and all later commits would wait for it.
 func (m *Machine) getRequestedCommitCount() int64 {

@@ -118,7 +118,7 @@ func (r *requester) isRequestDue() bool {
 		r.unmerged = r.unmerged[1:]
 	}
 	if r.link.isCongested() && r.link.machine.fetchingBytes == 0 {
-		return len(r.unanswered) == 0
+		return len(r.unanswered) == 0 || len(r.unanswered) == 1 && r.unanswered[0].isOversized()
 	}
 	return len(r.unmerged) == 0 || r.link.receiver.hasBeenFast && !r.link.isBetweenServers ||
 		r.link.machine.isDue(r.lastRequestAt+min((r.lastRequestAt-r.unmerged[0].sentAt)/2, maxBatchDelay)) || r.offersUrgentCommits()
