@@ -28,5 +28,7 @@ func TestLaggingServerReportsItsLagInItsStatusAndNotToEveryOther(t *testing.T) {
 	south.network.mutex.Unlock()
 	require.Empty(t, report.Unreceived)
 
-	waitUntil(t, "no lag", func() bool { return south.getCommitSet() == north.getCommitSet() && south.network.GetSyncStatus().LagSeconds == 0 })
+	waitUntil(t, "no lag", func() bool {
+		return south.getCommitSet() == north.getCommitSet() && south.network.GetSyncStatus().LagSeconds == 0
+	})
 }
