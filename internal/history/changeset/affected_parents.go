@@ -83,8 +83,12 @@ func (s DependentSearch) findAffectedParents(ctx context.Context) (*affectedPare
 		}
 		reader := transitionReader{table: table, rows: s.view.NewRowReader(table.ID)}
 		defer reader.rows.Close()
+		filter := referenceFilter{table: table, keys: keys}
 		for _, row := range chunks[index].Rows {
 			for _, operation := range row.Operations {
+				if isTarget && !filter.mayMoveRow(&operation) {
+					continue
+				}
 				err := reader.visitTransitions(row.Key, &operation, func(transition rowTransition) error {
 					if isTarget {
 						affected.addChosenParents(keys, transition)
@@ -251,7 +255,7 @@ func (r *transitionReader) visitTransitions(key []byte, operation *EncodedOperat
 // readTransition returns a result that is valid until the next call.
 func (r *transitionReader) readTransition(timeline *merge.Timeline, id merge.RowID) (transition rowTransition, err error) {
 	row, written, superseded := timeline.GetRow().SelectRow(id.Generation), r.effect.Written.SelectRow(id.Generation), r.effect.Superseded.SelectRow(id.Generation)
-	showsRow := written.IsShown() && !written.Versions[0].IsDeletion() && !written.Versions[0].IsAffirmation()
+	showsRow := writesShownRow(written)
 	transition = rowTransition{id: id, written: written, current: row, superseded: superseded}
 	// The revert has all values of a row that it returns or deletes.
 	if row.IsDeleted() && showsRow == superseded.IsShown() {

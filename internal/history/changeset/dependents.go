@@ -123,7 +123,7 @@ func (s DependentSearch) FindInCommits(ctx context.Context, commits []commit.Com
 		return err
 	})
 	candidates := slices.Concat(found...)
-	if err != nil || len(candidates) == 0 && !s.writesReferences() {
+	if err != nil || len(candidates) == 0 && !s.mayHaveOtherDependents() {
 		return nil, err
 	}
 	affected, err := s.findAffectedParents(ctx)
@@ -131,11 +131,6 @@ func (s DependentSearch) FindInCommits(ctx context.Context, commits []commit.Com
 		return nil, err
 	}
 	return s.selectDependents(ctx, affected, candidates)
-}
-
-// writesReferences reports whether the revert changes a table that has a foreign key.
-func (s DependentSearch) writesReferences() bool {
-	return slices.ContainsFunc(s.chunks, func(chunk Chunk) bool { return len(s.view.GetCatalog().Tables[chunk.Table].ForeignKeys) > 0 })
 }
 
 func (s DependentSearch) readReferences(chunk Chunk) (candidates []Dependent, _ error) {
