@@ -18,6 +18,9 @@ The plan now keeps the ranges, and sorts and combines them at the end. It compac
 | The same without the constraints | 650; 6.1 | 642; 6.8 |
 | All history at 3,000,000 rows: CPU s in compactions | 36 | 9 |
 
+The last row's first run also had 300 edits a second. Without edits, that `gc` now takes 17.5 and 18.4 s, and 22 to 24 CPU s. The goal is 15 s. About half is the steps, and half the compactions, which run on one core after them.
+Overlapping the two was not tried, because the tables are not collected in key order. Pebble's parallel compaction is unsafe here; see `CompactionScheduler.StartManual`.
+
 ## Pins
 
 A collection keeps the tombstones that resolving a conflict could restore. It finds them by running that restoration, about 130 µs for each row and as much again in Go's collector. It ran it in every collection, under the merge lock.

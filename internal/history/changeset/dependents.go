@@ -183,7 +183,8 @@ func (s DependentSearch) selectDependents(ctx context.Context, a *affectedParent
 			dependents = append(dependents, candidate)
 		}
 	}
-	if err := traceAuthors(s.view, dependents); err != nil {
+	parts := slices.Collect(slices.Chunk(dependents, chunkRowCount))
+	if err := concurrent.RunOnAllCores(ctx, len(parts), func(index int) error { return traceAuthors(s.view, parts[index]) }); err != nil {
 		return nil, err
 	}
 	displacedKeys, err := s.listDisplacedKeys(a)
