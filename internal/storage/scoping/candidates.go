@@ -106,9 +106,11 @@ func (p *pass) addPins() error {
 	}
 	var previous map[merge.RowID]merge.Tags
 	root, hasSamePins := p.tables[p.Rules.Root.Table.ID], p.pinSignature == p.index.state.pinSignature
-	if p.index.last != nil {
-		if previous = p.index.last.pins; hasSamePins && !root.isWhole {
+	if last := p.index.last; last != nil {
+		if hasSamePins && !root.isWhole {
 			return nil
+		} else if last.Rules.Root != nil && last.Rules.Root.Table.ID == root.rule.Table.ID {
+			previous = last.pins
 		}
 	} else if !hasSamePins && !root.isWhole { // the last pass of an earlier process had other pins
 		root.isWhole = true

@@ -289,3 +289,25 @@ func TestStreamedPassHasTheCursorThatItAnnounced(t *testing.T) {
 		assert.Empty(t, s.listChanges("0"))
 	}
 }
+
+// The copy has the key and the tag of the pinned row, in a table that the router has never seen with another rule.
+func TestPinFollowsCopyOfRootTable(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		s := openIndexer(t, scopetest.NewServer(t, "server"))
+		s.Run(`CREATE DATABASE main;
+CREATE TABLE patients (id INT PRIMARY KEY, clinic INT);
+INSERT INTO patients VALUES (1, 1);
+CALL mesh_set_scope_root('patients', 'clinic');
+CALL mesh_set_scope('0', '[0]');
+CALL mesh_pin_row('0', 'patients', 'id', '1')`)
+		require.Len(t, s.listChanges("0"), 1)
+		if restarts {
+			s.cutPower()
+		}
+		s.Run(`RENAME TABLE patients TO old_patients;
+CREATE TABLE patients (id INT PRIMARY KEY, clinic INT);
+INSERT INTO patients SELECT * FROM old_patients;
+DROP TABLE old_patients`)
+		assert.Len(t, s.listChanges("0"), 2, "the eviction and the copy")
+	}
+}

@@ -48,9 +48,11 @@ var (
 		"CALL mesh_set_policy('{patients', 'clinic|visits', 'patient}', '{latest|conflict}')",
 		"ALTER TABLE patients {DROP KEY by_clinic|ADD KEY by_clinic (clinic)|ADD UNIQUE KEY by_phone (phone)|DROP KEY by_phone|MODIFY clinic BIGINT}",
 		"ALTER TABLE visits {DROP FOREIGN KEY visit_patient|ADD CONSTRAINT visit_patient FOREIGN KEY (patient) REFERENCES patients (id) ON UPDATE CASCADE}",
+		"RENAME TABLE patients TO old_patients;\nCREATE TABLE patients (id INT PRIMARY KEY, clinic INT, phone INT);\n" +
+			"INSERT INTO patients SELECT * FROM old_patients;\nSET foreign_key_checks = 0;\nDROP TABLE old_patients;\nSET foreign_key_checks = 1",
 		"ALTER TABLE {visits|results} {ADD COLUMN extra# INT NOT NULL DEFAULT 1|ADD CHECK (id < 5)}",
 	}
-	ownerKeyLossPattern = regexp.MustCompile(`DROP FOREIGN KEY|'visits', 'shared'`)
+	ownerKeyLossPattern = regexp.MustCompile(`DROP FOREIGN KEY|DROP TABLE|'visits', 'shared'`)
 	choicePattern       = regexp.MustCompile(`#|\{[^}]*\}`)
 )
 

@@ -73,7 +73,7 @@ func (m *Membership) selectScope(name string, previous *Membership) (*Membership
 		}
 	}
 	for pin, inserts := range selected.pins {
-		selected.pinSignature += xxhash.Sum64(pin.Append(fmt.Append(nil, inserts)))
+		selected.pinSignature += xxhash.Sum64(pin.Append(fmt.Append(nil, m.Rules.Root.Table.ID, inserts)))
 	}
 	return selected, nil
 }
