@@ -41,6 +41,8 @@ func (e *outdatedPeerError) Error() string {
 
 func (*outdatedPeerError) Unwrap() error { return replication.ErrVersionMismatch }
 
+func (c *connection) isObsolete() bool { return c.obsolescence != nil }
+
 // markIfObsolete precedes the greeting. The peer shows the RelayFault as its sync problem.
 func (n *Network) markIfObsolete(c *connection, sent *greeting) (err error) {
 	if c.obsolescence, err = n.checkObsolete(c.Channel); c.obsolescence != nil {
@@ -51,7 +53,7 @@ func (n *Network) markIfObsolete(c *connection, sent *greeting) (err error) {
 
 // checkNewlyObsolete fails for a link that has opened before the finalization. The peer's next one is marked.
 func (n *Network) checkNewlyObsolete(c *connection) error {
-	if c.obsolescence != nil {
+	if c.isObsolete() {
 		return nil
 	}
 	return cmp.Or(n.checkObsolete(c.Channel))
@@ -59,7 +61,7 @@ func (n *Network) checkNewlyObsolete(c *connection) error {
 
 // restrictSent removes from the queued messages of an obsolete link those that can carry a commit or a row.
 func (c *connection) restrictSent(messages []replication.Message) []replication.Message {
-	if c.obsolescence == nil {
+	if !c.isObsolete() {
 		return messages
 	}
 	return slices.DeleteFunc(messages, func(message replication.Message) bool {
@@ -82,7 +84,7 @@ func (c *connection) isIgnored(message replication.Message) bool {
 
 // startObsoleteLinkLocked follows the peer's greeting. A one-shot link ends with the request to upgrade, once the peer's data is durable here.
 func (n *Network) startObsoleteLinkLocked(c *connection) {
-	if c.obsolescence == nil {
+	if !c.isObsolete() {
 		return
 	}
 	// The peer lacks every commit since the finalization, so it is neither a route nor the witness of a restore.
