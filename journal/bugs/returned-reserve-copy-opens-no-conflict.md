@@ -8,7 +8,8 @@ That row is deleted, a third insert of its key arrives, and the deletion is reve
 **Cause.** A reserve copy competes only with the outcome of a resolution. `Draft.writeValues` removed that mark from the values that it writes again, but only if there were
 several. A single one returned as a reserve copy, below the late insert.
 
-**Fix.** A value that is written again is never a reserve copy. That removes a condition, and changes only new commits.
+**Fix.** A value that returns with its row is never a reserve copy. That changes only new commits. The first fix removed the mark from every value that is written again. Redoing a separation
+in a deleted row then opened a needless `delete` conflict, which a second reader, a model, noticed in the regenerated output of an older scenario.
 
 **Wrong guess.** The shrunk history reverts the lost value, so the finding first looked like the oracle's. The value had shown again in between.
 

@@ -161,7 +161,9 @@ func (d *Draft) rewriteSelected(isSelected func(*Version) bool) {
 // has the given priority. The others are pending, so they compete with it as they did, unless a revert writes equal values.
 func (d *Draft) writeValues(column *schema.Column, versions []Version, priority commit.Priority) {
 	versions = omitReplacedConversions(versions)
-	if slices.ContainsFunc(versions, func(version Version) bool { return version.isReserveCopy() }) {
+	// A single reserve copy stays one, unless it returns with its row, which then showed it.
+	returnsRow := d.stored.IsDeleted() && d.row.IsShown()
+	if (len(versions) > 1 || returnsRow) && slices.ContainsFunc(versions, func(version Version) bool { return version.isReserveCopy() }) {
 		versions = OmitReserveCopies(column, versions)
 		for index, version := range versions { // one that was shown or competed is an ordinary value
 			versions[index].Marks = commit.NewMarks(version.getMarks().ReplaceSubject(reserveSubject))

@@ -83,7 +83,7 @@ func TestOpenPolicyHistoriesStillFail(t *testing.T) {
 // TestPolicyRegressions replays histories of TestPolicyHistories that have failed.
 func TestPolicyRegressions(t *testing.T) {
 	t.Parallel()
-	for _, seed := range []uint64{95, 326, 1067, 2044, 2351, 2654, 3094, 3354, 3472, 3796, 7000024, 7000048, 7000094} {
+	for _, seed := range []uint64{95, 326, 1067, 2044, 2351, 2654, 3094, 3354, 3472, 3796, 40067, 7000024, 7000048, 7000094} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) { runWorkload(t, seed, workload.Policies) })
 	}
 }
