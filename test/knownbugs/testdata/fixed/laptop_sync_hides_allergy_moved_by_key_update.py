@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """An offline laptop moves an allergy, whose primary key contains its patient, from patient 1 to patient 3. The server transfers patient 1.
 
-A sync with a colleague's laptop succeeds, and patient 3 then has no allergy and no conflict on the laptop that entered it.
-CASE_CONTROL=1 gives the table a surrogate key; that sync is then refused, and the allergy stays.
+A sync with a colleague's laptop succeeds, and hides the allergy until a download includes the move (docs/concepts/scoped-sync.md). The colleague then
+uploads the move, and every node must show the allergy. CASE_CONTROL=1 gives the table a surrogate key.
 """
 
 from clinics import create_clinic_server
@@ -20,6 +20,9 @@ sync_checked(laptop, server)
 laptop.run_query("UPDATE allergies SET patient_id = 3 WHERE patient_id = 1")
 server.run_query("UPDATE patients SET clinic = 2 WHERE id = 1")
 sync_checked(colleague, server)
-exit_status, _ = laptop.sync_with(colleague)
-names = laptop.run_query("SELECT name FROM allergies WHERE patient_id = 3")
-report_result(names == [["penicillin"]], "names=[['penicillin']] on the laptop that moved the allergy", f"{names=}, conflicts={list_conflicts(laptop)}, {exit_status=}")
+sync_checked(laptop, colleague)
+for node in colleague, laptop:
+    sync_checked(node, server)
+names = [node.run_query("SELECT name FROM allergies WHERE patient_id = 3") for node in (server, colleague, laptop)]
+conflicts = list_conflicts(laptop)
+report_result(names == [[["penicillin"]]] * 3 and not conflicts, "the allergy 'penicillin' on each node, and no conflict", f"{names=}, {conflicts=}")

@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """An offline laptop moves a visit from patient 1 to patient 3, both of its scope. The server transfers patient 1.
 
-If the laptop has ever saved that visit by REPLACE, a sync with a colleague's laptop succeeds, and the visit vanishes from patient 3 without a conflict.
-CASE_CONTROL=1 saves it by UPDATE; that sync is then refused, and the visit stays.
+A sync with a colleague's laptop succeeds, and hides the visit until a download includes the move (docs/concepts/scoped-sync.md). The colleague then
+uploads the move, and every node must show the visit. The laptop had saved it by REPLACE, or with CASE_CONTROL=1 by UPDATE.
 """
 
 from clinics import create_clinic_server
@@ -17,6 +17,9 @@ sync_checked(laptop, server)
 laptop.run_query("UPDATE visits SET patient_id = 3 WHERE id = 10")
 server.run_query("UPDATE patients SET clinic = 2 WHERE id = 1")
 sync_checked(colleague, server)
-exit_status, _ = laptop.sync_with(colleague)
-notes = laptop.run_query("SELECT note FROM visits WHERE patient_id = 3")
-report_result(notes == [["insulin"]], "notes=[['insulin']] on the laptop that moved the visit", f"{notes=}, conflicts={list_conflicts(laptop)}, {exit_status=}")
+sync_checked(laptop, colleague)
+for node in colleague, laptop:
+    sync_checked(node, server)
+notes = [node.run_query("SELECT note FROM visits WHERE patient_id = 3") for node in (server, colleague, laptop)]
+conflicts = list_conflicts(laptop)
+report_result(notes == [[["insulin"]]] * 3 and not conflicts, "the note 'insulin' on each node, and no conflict", f"{notes=}, {conflicts=}")
