@@ -179,16 +179,39 @@ func (r *Reader) ReadCommits(ctx context.Context, ranges []causal.Range) ([]comm
 		return nil, err
 	}
 	selection, parts := newRangeSet(ranges), make([][]commit.Commit, len(positions))
-	err = concurrent.Pool{Context: ctx, Size: r.log.workerCount}.Run(len(positions), func(index int) error {
-		block, err := r.getLogBlock(positions[index])
-		if err != nil {
-			return err
-		}
-		held, err := block.GetCommits()
-		parts[index] = slices.DeleteFunc(held, func(candidate commit.Commit) bool { return !selection.contains(candidate.Dot) })
+	err = concurrent.Pool{Context: ctx, Size: r.log.workerCount}.Run(len(positions), func(index int) (err error) {
+		parts[index], err = r.readSelectedCommits(positions[index], selection)
 		return err
 	})
 	return slices.Concat(parts...), err
+}
+
+// ScanCommits is ReadCommits with one entry of the log in memory at a time.
+func (r *Reader) ScanCommits(ctx context.Context, ranges []causal.Range, visit func(*commit.Commit) error) error {
+	positions, err := r.findPositions(ranges)
+	if err != nil {
+		return err
+	}
+	selection := newRangeSet(ranges)
+	for _, position := range positions {
+		commits, err := r.readSelectedCommits(position, selection)
+		for index := 0; index < len(commits) && err == nil; index++ {
+			err = visit(&commits[index])
+		}
+		if err := cmp.Or(err, ctx.Err()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *Reader) readSelectedCommits(position uint64, selection RangeSet) ([]commit.Commit, error) {
+	block, err := r.getLogBlock(position)
+	if err != nil {
+		return nil, err
+	}
+	held, err := block.GetCommits()
+	return slices.DeleteFunc(held, func(candidate commit.Commit) bool { return !selection.contains(candidate.Dot) }), err
 }
 
 // ScanHeaders calls visit for each retained commit in ranges, in causal order. The last commit of each range is retained.

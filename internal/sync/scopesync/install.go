@@ -16,9 +16,7 @@ import (
 	"meshdb/internal/model/schema"
 	"meshdb/internal/model/scope"
 	"meshdb/internal/storage/commitlog"
-	"meshdb/internal/storage/derive"
 	"meshdb/internal/storage/kv"
-	"meshdb/internal/storage/scoping"
 	"meshdb/internal/storage/store"
 )
 
@@ -128,9 +126,9 @@ type installation struct {
 	ingestion   *store.Ingestion
 	view        *store.View
 	replacement store.BaseReplacement
-	// tail is what remains of it, and tailOperations its operations in causal order.
-	tail           commitlog.RangeSet
-	tailOperations map[derive.RowID][]tailOperation
+	// tail is what remains of it.
+	tail      commitlog.RangeSet
+	tailIndex tailIndex
 	// rules is nil without a tail, a change of scope or InstallOptions.Definitions.
 	rules        *scope.Rules
 	changesScope bool
@@ -166,11 +164,12 @@ func (j *installation) AddTo(ingestion *store.Ingestion) error {
 	}
 	remaining := j.divideTail(previous)
 	j.changesScope = previous.Name != j.base.Name
-	tail, err := j.view.ReadCommits(ingestion.GetPool().Context, remaining)
+	defer j.tailIndex.close()
+	tail, err := j.tailIndex.loadCommits(ingestion.GetPool().Context, j.view, remaining)
 	if err != nil {
 		return err
 	}
-	j.tail, j.tailOperations = newRangeSet(remaining), indexOperations(tail)
+	j.tail = newRangeSet(remaining)
 	if len(tail) > 0 && j.changesScope && j.definitions != nil {
 		j.rules = scope.NewRules(j.view.GetCatalog(), j.definitions)
 	}
@@ -255,22 +254,23 @@ func (j *installation) divideTail(earlier *store.ScopeState) (remaining []causal
 }
 
 // readCoveredCommits sets coveredKeys, and compares the commits with the sender's.
-func (j *installation) readCoveredCommits() (mismatch error) {
+func (j *installation) readCoveredCommits() error {
 	j.coveredKeys = map[commit.TableID][]string{}
-	compareHash := func(held *commit.Commit) {
+	err := j.view.ScanCommits(j.ingestion.GetPool().Context, j.result.Covered, func(held *commit.Commit) error {
 		if index := slices.Index(j.base.Vector, held.Dot); index >= 0 && !held.Hash.Matches(j.base.VectorHashes[index]) {
-			mismatch = newHashMismatch(held.Dot)
+			return newHashMismatch(held.Dot)
 		}
-	}
-	err := scoping.ScanWrittenKeys(j.view, j.result.Covered, func(held *commit.Commit) bool { compareHash(held); return !j.isWhole },
-		func(table commit.TableID, key []byte) {
-			j.coveredKeys[table] = append(j.coveredKeys[table], string(key))
-		})
+		for body := held.Body; len(body) > 0 && !j.isWhole; {
+			table, key, length := commit.MeasureOperation(body)
+			j.coveredKeys[table], body = append(j.coveredKeys[table], string(key)), body[length:]
+		}
+		return nil
+	})
 	for table, keys := range j.coveredKeys {
 		slices.Sort(keys)
 		j.coveredKeys[table] = slices.Compact(keys)
 	}
-	return cmp.Or(err, mismatch)
+	return err
 }
 
 func (j *installation) replaceSettings() error {

@@ -22,28 +22,15 @@ import (
 // maxInMemoryChangeCount is the size of a download from which its rows go to table files, in bounded memory.
 const maxInMemoryChangeCount = 2048
 
-type tailOperation struct {
-	stamp   merge.Stamp
-	encoded []byte
-}
-
-func indexOperations(commits []commit.Commit) map[derive.RowID][]tailOperation {
-	operations := map[derive.RowID][]tailOperation{}
-	for index := range commits {
-		for body := commits[index].Body; len(body) > 0; {
-			table, key, length := commit.MeasureOperation(body)
-			id := derive.RowID{Table: table, Key: string(key)}
-			operations[id], body = append(operations[id], tailOperation{merge.GetStamp(&commits[index].Header), body[:length]}), body[length:]
-		}
-	}
-	return operations
-}
-
 // replaceRecords folds the remaining frames.
 func (j *installation) replaceRecords() error {
 	j.names.addTo(j.replacement)
 	stepBytes := j.view.Store.GetOptions().StepBytes
-	if j.isLarge(j.view.Store) {
+	coveredKeyCount := 0
+	for _, keys := range j.coveredKeys {
+		coveredKeyCount += len(keys)
+	}
+	if j.isLarge(j.view.Store) || coveredKeyCount >= newPartLimits(j.view.Store).minStreamedKeyCount/2 {
 		j.ingestion.ClaimResources()
 	}
 	var fold *derive.SteppedFold
@@ -222,7 +209,7 @@ func (i *interval) keepRecord(updater *derive.RowUpdater, key, stored []byte) er
 func (i *interval) replaceRecord(updater *derive.RowUpdater, key []byte, received *merge.Record) error {
 	return updater.EditRow(key, func(record *merge.Record) error {
 		id := derive.RowID{Table: i.table.ID, Key: string(key)}
-		operations := i.tailOperations[id]
+		operations := i.tailIndex.operations[id]
 		if received == nil {
 			i.replacement.RecordEviction(id, record)
 		} else if i.view.GetScope() != nil {
@@ -244,7 +231,10 @@ func (i *interval) replaceRecord(updater *derive.RowUpdater, key []byte, receive
 		}
 		var operation commit.Operation
 		for _, replayed := range operations {
-			if err := operation.Read(new(wire.NewReader(replayed.encoded))); err != nil {
+			encoded, err := i.tailIndex.readOperation(replayed)
+			if err != nil {
+				return err
+			} else if err := operation.Read(new(wire.NewReader(encoded))); err != nil {
 				return kv.MarkCorrupt(err)
 			}
 			derive.ApplyInScope(record, &operation, replayed.stamp)
