@@ -34,6 +34,9 @@ One of the accepted cases, `id = 10 OR patient = 1`, is now refused, since no si
 `patient = (SELECT id FROM patients WHERE chart = ...)` first counted as a value that the subquery's scan verifies. If the outer table has no candidate row, the subquery never runs, and a count of 0 passed. It is now a join,
 so the outer scan verifies the subquery's constants.
 
+`> ALL (subquery)` first counted as a scalar subquery, and `WITH ROLLUP` as a plain grouping; both stored a result over the scope. An operator that reuses a plan node with another meaning needs its own case in `searchFinder`.
+If the planner removes a comparison (`TRUE OR EXISTS (...)`), the scan does not read the compared column, and the statement is refused.
+
 ## What remains
 
 - The seventeenth script searches a key that no node has, and then writes. The node cannot tell that from an outside row, and refuses.

@@ -256,6 +256,8 @@ func (s *Scan) startSearchChecks(ctx *sql.Context) error {
 				s.unansweredTable = check.rule.Table
 			case check.key == nil || node.GetView().HasTailOfFormerScope(): // that tail's rows are hidden, under any owner
 				verifier.log.inexactTable = check.rule.Table
+			case check.source != nil && s.omitsKeyColumn(check): // the planner has removed the comparison, so its values are unknown
+				verifier.log.inexactTable = check.rule.Table
 			case check.source != nil:
 				s.verifiers = append(s.verifiers, verifier)
 			default:
@@ -264,6 +266,13 @@ func (s *Scan) startSearchChecks(ctx *sql.Context) error {
 		}
 	}
 	return err
+}
+
+// omitsKeyColumn reports whether the scan does not read a column from which check takes a value.
+func (s *Scan) omitsKeyColumn(check searchCheck) bool {
+	return slices.ContainsFunc(check.key, func(compared equality) bool {
+		return compared.constants == nil && !slices.Contains(s.table.readPositions, compared.other.position)
+	})
 }
 
 // verifySearches runs the checks of a row with values. Outside any search, only a row that isSelected by the scan's condition can be written.

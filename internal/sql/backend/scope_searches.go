@@ -116,10 +116,22 @@ func (f *searchFinder) visitNode(node sql.Node, enclosing *search, isTarget bool
 	case *plan.SubqueryAlias, *plan.TableAlias:
 		f.defineColumns(node.(plan.TableIdNode), f.listOutputs(node.Children()[0]))
 	case *plan.GroupBy:
-		inner.setGroupKeys(f.resolveColumns(node.GroupByExprs))
+		if !f.hasRollup(node) {
+			inner.setGroupKeys(f.resolveColumns(node.GroupByExprs))
+		}
 	case *plan.Window:
 		inner.setGroupKeys(f.listPartitionKeys(node))
 	}
+}
+
+// hasRollup reports whether node also returns rows that summarize several groups.
+func (f *searchFinder) hasRollup(node *plan.GroupBy) bool {
+	return slices.ContainsFunc(node.SelectDeps, func(selected sql.Expression) bool {
+		return transform.InspectExpr(f.ctx, selected, func(_ *sql.Context, inspected sql.Expression) bool {
+			_, isRollup := inspected.(interface{ MarkRollupValue() })
+			return isRollup
+		})
+	})
 }
 
 func isSorted(node sql.Node) bool {
@@ -309,6 +321,9 @@ func (f *searchFinder) visitExpressions(enclosing *search, operands ...sql.Expre
 			f.columns[alias.Id()] = f.resolveColumn(alias.Child)
 		} else {
 			f.visitExpressions(enclosing, operand.Children()...)
+			if comparison, isQuantified := operand.(interface{ GetQuantifiedSubquery() *plan.Subquery }); isQuantified {
+				f.subqueries[comparison.GetQuantifiedSubquery()].needsOneRow = false
+			}
 		}
 	}
 }

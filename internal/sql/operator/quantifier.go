@@ -45,6 +45,11 @@ func (q *quantifiedComparison) WithChildren(_ *sql.Context, children ...sql.Expr
 	return NewQuantifiedComparison(children[0], q.operator, q.isAll, children[1]), nil
 }
 
+// GetQuantifiedSubquery returns the subquery, all of whose rows can affect the result.
+func (q *quantifiedComparison) GetQuantifiedSubquery() *plan.Subquery {
+	return q.RightChild.(*plan.Subquery)
+}
+
 func (q *quantifiedComparison) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 	values, err := q.RightChild.(*plan.Subquery).EvalMultiple(ctx, row)
 	if err != nil || len(values) == 0 {

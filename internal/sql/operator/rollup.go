@@ -25,6 +25,9 @@ func (r *RollupValue) WithChildren(_ *sql.Context, children ...sql.Expression) (
 	return &RollupValue{children[0], r.KeyIndex, r.Summary}, nil
 }
 
+// MarkRollupValue identifies the type to package backend, which cannot import this package.
+func (r *RollupValue) MarkRollupValue() {}
+
 // HasRollup reports whether node also returns rows that summarize its groups.
 func HasRollup(node *plan.GroupBy) bool {
 	return slices.ContainsFunc(node.SelectDeps, func(selected sql.Expression) bool {
