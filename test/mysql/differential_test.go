@@ -191,6 +191,9 @@ func TestRandomQueriesOverConflictsMatchFullScans(t *testing.T) {
 			f.syncLaptop(laptop)
 		}()
 		require.Equal(f.t, "check; foreign_key; unique", pair.tested.queryText("SELECT DISTINCT kind FROM mesh_conflicts ORDER BY 1"))
+		for _, side := range []*session{pair.reference, pair.tested} {
+			side.execute("SET mesh_drop_cutoff = 'now'")
+		}
 		pair.compareQueries(g, database)
 		pair.tested.execute("DROP DATABASE " + database)
 	})
