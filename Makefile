@@ -6,7 +6,7 @@ PACKAGE_VERSION ?= 0.$(shell git log -1 --format=%ct)+$(subst -,.,$(VERSION))
 PLATFORMS := linux-amd64 linux-arm64 darwin-amd64 darwin-arm64 windows-amd64 windows-arm64
 
 .PHONY: build install demo test test-short known-bugs known-bug-scripts known-bug-histories node-modules lint lint-go lint-scripts release
-.PHONY: $(addprefix test-,packages simulator histories scoped-simulator processes serial-processes encrypted encrypted-packages encrypted-simulator encrypted-processes)
+.PHONY: $(addprefix test-,packages simulator histories race-sample scoped-simulator processes serial-processes encrypted encrypted-packages encrypted-simulator encrypted-processes)
 
 # Go uses cgo if it finds a C compiler, and Pebble's block cache is faster with C's allocator.
 build:
@@ -22,7 +22,8 @@ demo: build
 test: export GORACE += clear_shadow_mmap_threshold=1073741824 atexit_sleep_ms=0
 
 test: bin/shard
-	$(MAKE) -j 6 -k test-processes test-serial-processes test-scoped-simulator test-simulator test-histories test-packages
+	$(MAKE) -j 7 -k test-processes test-serial-processes test-scoped-simulator test-simulator test-histories test-packages \
+		$(if $(filter -race,$(TESTFLAGS)),test-race-sample)
 
 # The timeout of a package is for a machine with two cores.
 GO_TEST := go test -timeout 3h
@@ -39,6 +40,7 @@ bin/shard: test/shard/main.go
 SIMULATOR := ./internal/testing/sim
 # One goroutine drives each history of these tests, so they run without the race detector, which makes them ten times slower.
 SEQUENTIAL_HISTORIES := Intent|SavedStore|CopyMigrationOrders|(Policy|Sum|SumRevert|Constraint)(Histor|Regressions)|SurveyRegressions
+SEQUENTIAL_HISTORIES := $(SEQUENTIAL_HISTORIES)|TestHistories|Scenarios|GeneratedKeyHistories|ReferenceRegressions
 
 test-packages: bin/shard
 	$(call run-sharded,10) $(TESTFLAGS) $$(go list ./... | grep -v -e '^meshdb/test/' -e '/testing/sim$$' -e '/testing/sim/scoped$$' -e '/testing/sim/mesh$$')
@@ -50,8 +52,14 @@ test-histories: bin/shard
 	$(call run-sharded,1) -run '$(SEQUENTIAL_HISTORIES)' $(filter-out -race,$(TESTFLAGS)) $(SIMULATOR)
 	$(call run-sharded,10) $(filter-out -race,$(TESTFLAGS)) $(SIMULATOR)/mesh
 
+# These histories are sequential too.
 test-scoped-simulator: bin/shard
-	$(call run-sharded,1) -skip OpenScopedHistories $(TESTFLAGS) $(SIMULATOR)/scoped
+	$(call run-sharded,1) -skip OpenScopedHistories $(filter-out -race,$(TESTFLAGS)) $(SIMULATOR)/scoped
+
+# The stores of a sequential history still have workers, so the first seeds of the widest tests also run under the race detector.
+test-race-sample: bin/shard
+	$(call run-sharded,1) -race -run '^TestHistories$$' $(SIMULATOR) -histories 4
+	$(call run-sharded,1) -race -run '^Test(PromisesHoldUnderFaults|ScopedAndFullLaptopsGiveEqualResults)$$' $(SIMULATOR)/scoped -seed 1 -histories 2
 
 # A package's parallel tests start only after its serial ones, so this long one has its own process.
 SERIAL_PROCESS_TESTS := NoFileOfAnEncryptedNode

@@ -27,13 +27,27 @@ The stages were slow because they left cores idle.
   a compilation that is under way.
 - **`test/shard` divides a package among processes** of ten tests, or of one for the simulators. It is an `-exec` program of `go test`, which still builds each test binary once, and prints its usual lines.
   Lock files limit all instances together to one process for each core, and each has at most four threads.
-- **The intent, policy and saved-store histories run without the race detector.** One goroutine drives each. The histories with partitions and faults, the delivery orders with local commits
-  during merges, power loss, the scenarios and the scoped fleets keep it, as does the SQL engine's own package.
+- **Sequential histories run without the race detector.** One goroutine drives each. The delivery orders with local commits during merges, power loss, I/O errors and lazy values keep it,
+  as does the SQL engine's own package. So do the first four seeds of `TestHistories`, and the first two of the two main scoped tests, in a second run.
 - **Releases are cached** by commit and Go version, outside the tree.
 - **Scripts run on half of the cores,** with 250 ports each instead of 1,000. None of the 29 that measure time or memory failed at the load above, so they get no slot of their own.
 - **No test delays the parallel ones of `test/`.** Go runs a package's serial tests first, and a test with parallel subtests is serial unless it calls `t.Parallel` itself. Twelve lacked that call,
   and one sets `TMPDIR`, and now has its own process. In the measured run, `test/e2e` was still in its serial tests after 19 minutes. The shards also have a lower priority than these tests.
 - `GOGC` is 400 for the builds. Its gain was not measured apart.
+
+## The first complete run
+
+At first only the intent, policy and saved-store histories had lost the race detector. That run shared its machine with a load average of 200 to 400, and took 38 minutes and 75 GB.
+
+| Stage | CPU s |
+|---|---|
+| The two builds | 970 |
+| `make test`; its sharded processes and those of the encrypted stage | 24,900; 13,900 |
+| The scripts; the encrypted tests; the linters | 1,570; 1,120; 1,440 |
+
+That is 30,000 CPU s, or 16 minutes of 32 cores, so the limit had become the amount of work. Four processes of the simulators had used 540 to 790 CPU s each when they reached their timeout. The scenarios, the fault histories,
+and the scoped fleets therefore lost the detector too, which removes over 4,200 CPU s and most of the largest processes. The next largest are `test/e2e` and `test/mysql`, whose nodes
+have the detector, and the damage and power-loss tests of `sim` and `branch`, at 330 to 560 CPU s each.
 
 ## Rejected
 
