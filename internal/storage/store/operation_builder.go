@@ -253,3 +253,11 @@ func (b *operationBuilder) finishTable() error {
 	b.copyState.rows.Close()
 	return b.rows.Close()
 }
+
+// closeReaders releases the iterators of a table that was not finished.
+func (b *operationBuilder) closeReaders() {
+	if b.table != nil {
+		b.copyState.rows.Close()
+		_ = b.rows.Close()
+	}
+}

@@ -160,5 +160,6 @@ func (t *Transaction) buildCommit(options CommitOptions) (*localCommit, error) {
 	}
 	// The operations of AddOperations are not sorted.
 	builder := operationBuilder{transaction: t, local: local, maySpillBody: len(t.pending.operations) == 0}
+	defer builder.closeReaders() // after a panic
 	return local, builder.finishCommit(builder.addWriteSet())
 }
