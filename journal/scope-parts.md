@@ -64,6 +64,7 @@ That allowed downloads during a long upload. They still wait 5 s for it once: ea
 
 ## What failed
 
+- The first version of the rule hid each row that the old refusal had matched, also one that the new base shows and whose presence the tail has rewritten. A refusal could be too wide; hiding left its children without a parent (scoped servers, seed 2000003).
 - An empty but non-nil list of verdicts encodes differently from none. `verify` found the stale index entries.
 - `ClaimResources` alone did not lower the laptop's peak in a live run. The pending index changes did: 186 MB offline with 37 MiB of them, 151 with 14, and 150 with 7, at equal CPU time.
 - Trusting the verdicts for changed *parents* too would save another 0.8 CPU s, and is wrong: the old tail can have closed the conflict of a child that the download does not have.

@@ -229,6 +229,10 @@ func (i *interval) replaceRecord(updater *derive.RowUpdater, key []byte, receive
 			}
 			record.Verdicts = received.Verdicts
 		}
+		if len(operations) == 0 {
+			return nil
+		}
+		baseGenerations := listShownGenerations(record)
 		var operation commit.Operation
 		for _, replayed := range operations {
 			encoded, err := i.tailIndex.readOperation(replayed)
@@ -239,15 +243,21 @@ func (i *interval) replaceRecord(updater *derive.RowUpdater, key []byte, receive
 			}
 			derive.ApplyInScope(record, &operation, replayed.stamp)
 		}
-		if len(operations) == 0 {
-			return nil
-		}
 		if i.changesScope && (i.rules == nil || i.rules.ByTable[i.table.ID] == nil || i.rules.ByTable[i.table.ID].Kind != scope.KindShared) {
 			i.hideInsertedRows(record)
 			return nil
 		}
-		return i.hideEvictedRows(record)
+		return i.hideEvictedRows(record, baseGenerations)
 	})
+}
+
+func listShownGenerations(record *merge.Record) (generations []uint32) {
+	for row := range record.IterateRows() {
+		if row.IsShown() && !row.HasVerdict(merge.VerdictOutside) {
+			generations = append(generations, row.GetGeneration())
+		}
+	}
+	return generations
 }
 
 // hideInsertedRows hides each row of record that the tail, which is of the former scope, has inserted or returned. A later commit could copy its values.
@@ -281,11 +291,13 @@ func (i *interval) addArrivals(held, received *merge.Record) {
 
 // hideEvictedRows hides each row of record, the result of replaceRecord, that only the tail makes live, unless the tail has inserted it and the node
 // showed it. Such a row has lost its deletion, or the values of its insert. The download whose base has those commits decides it again.
-func (i *interval) hideEvictedRows(record *merge.Record) error {
+// baseGenerations has the rows that the base shows by itself.
+func (i *interval) hideEvictedRows(record *merge.Record, baseGenerations []uint32) error {
 	var verdicts []merge.Verdict
 	state := i.view.GetState()
 	for row := range record.IterateRows() {
-		if !row.IsShown() || row.HasVerdict(merge.VerdictOutside) || slices.ContainsFunc(row.GetPresence(), func(version merge.Version) bool { return !i.tail[version.Dot.Epoch].Contains(version.Dot) }) {
+		if !row.IsShown() || row.HasVerdict(merge.VerdictOutside) || slices.Contains(baseGenerations, row.GetGeneration()) ||
+			slices.ContainsFunc(row.GetPresence(), func(version merge.Version) bool { return !i.tail[version.Dot.Epoch].Contains(version.Dot) }) {
 			continue
 		}
 		stored, err := state.Get(kv.GetRowSpace(i.table.ID), record.BirthKey)

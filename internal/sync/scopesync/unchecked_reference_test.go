@@ -109,6 +109,18 @@ func TestRowThatOnlyTheTailShowsIsOutsideUntilTheUpload(t *testing.T) {
 	}
 }
 
+func TestRowThatTheBaseShowsStaysShownUnderATailThatRewritesItsPresence(t *testing.T) {
+	server, laptop := newClinic(t)
+	laptop.Run("DELETE FROM visits")
+	laptop.Run("CALL mesh_revert('" + laptop.Run(getLastCommit)[0] + "')")
+	for _, test := range []struct{ clinic, expectedCount string }{{"2", "0"}, {"1", "1"}} {
+		server.Run("UPDATE patients SET clinic = " + test.clinic + " WHERE id = 1")
+		laptop.Download(server)
+		assert.Equal(t, []string{test.expectedCount}, laptop.Run("SELECT COUNT(*) FROM visits"), test.clinic)
+	}
+	laptop.Sync(server)
+}
+
 func TestRevertedDeletionReturnsNoEvictedRow(t *testing.T) {
 	server, author := newClinic(t)
 	author.Run("DELETE FROM patients")
