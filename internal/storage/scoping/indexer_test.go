@@ -311,3 +311,22 @@ DROP TABLE old_patients`)
 		assert.Len(t, s.listChanges("0"), 2, "the eviction and the copy")
 	}
 }
+
+// The scope has never held either record, so only the separated row's own reference leads to it.
+func TestSeparatedRowReturnsWhenItsLateTransferIsSuperseded(t *testing.T) {
+	s, other := openIndexer(t, scopetest.NewServer(t, "server")), scopetest.NewServer(t, "other")
+	s.Run(emptySchema + ";\nCALL mesh_set_scope('1', '[1]')")
+	other.Pull(s.Node.Node)
+	other.Run("INSERT INTO patients VALUES (7, 1, 1)")
+	inserted := other.Run("SELECT mesh_last_commit()")[0]
+	s.Run("INSERT INTO patients VALUES (7, 3, 3)")
+	s.Pull(other.Node)
+	other.Run("UPDATE patients SET clinic = 2 WHERE id = 7")
+	other.Pull(s.Node.Node)
+	s.Run(fmt.Sprintf("CALL mesh_resolve('%s', 'separate', '%s', '[8]')", s.Run("SELECT id FROM mesh_conflicts")[0], inserted))
+	s.Pull(other.Node)
+	require.Empty(t, s.listChanges("1"))
+	other.Run("DELETE FROM patients WHERE id = 7")
+	s.Pull(other.Node)
+	assert.NotEmpty(t, s.listChanges("1"))
+}

@@ -359,7 +359,7 @@ func (t *routingTask) routeLinkedRecords(record *merge.Record) (presentKeys [][]
 			presentKeys = append(presentKeys, bytes.Clone(presentKey))
 		}
 		for _, separatedKey := range listSeparatedKeys(rule, row) {
-			t.addScopesOf(rule.Table.ID, []byte(separatedKey))
+			addRecord([]byte(separatedKey)) // without a late transfer, its own references count again
 		}
 		if former, _ := t.selector.findFormerRow(rule, row); former != nil {
 			addRecord(former.BirthKey)
