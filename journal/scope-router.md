@@ -71,9 +71,13 @@ The scripts, in server CPU seconds unless stated:
 | 47 scopes after `CREATE TABLE` | 5.7 | 0.1 | 0.4 |
 | 10,000 new `delete` conflicts under 100 scopes | 25 | 2.8 | 2.9 |
 | 20,000 updates of a shared table under 100 scopes | 13.7; 204 MB | 0.8; 9 MB | 1.5; 11 MB |
-| A small scope's sync after 530,000 updates elsewhere | 1.0 | BULK |
-| A transfer beside a link table of 2,000,000 rows | 0.21 | LINK | 0.010 |
+| A small scope's sync after 530,000 updates elsewhere | 1.0 | 1.1 | 1.0 |
+| A transfer beside a link table of 2,000,000 rows | 0.21 | 0.013 | 0.010 |
 | `restore` of one patient among 2,000,000 rows, against a revert | 70 times | 0.8 times | |
+
+**The bulk write's script passes by its ratio, but its control got worse:** 0.09 CPU s on `1020813e`, where the write itself paid for the marks. The small scope's sync now overlaps the routing of those 520,000 records, and
+waits for it: 0.3 s in all. It decides none of them. Routing an update without decoding it, if it writes no column of the owner, lowered that from 1.4 to 1.0 CPU s; the machine's load fell between the two runs too, and the profiles above precede that change.
+The link table's script failed once, with 0.150 CPU s. Two repeats gave 0.010 and 0.013, and a profile showed compactions and the upkeep of the lookup caches after the script had found the server idle.
 
 ## Restore
 
@@ -85,6 +89,9 @@ copied rows, a key update of format 3, and more than 32 deletions in one call ke
 - **Earlier changes stopped at a reference to the shared list.** One edited drug between two laptops' cursors then kept them from sharing a download. An existing test caught it.
 - **A pass asked for a replay only if its keys were new in the filter.** The router can add such a key during the pass, after it has missed an earlier write of that row's child. Reading found this; 200 random histories had not,
   because their passes never overlapped a write. `TestRandomPasses` now pauses and fails them.
+- **A pinned row was lost when a copy replaced the root table.** A new table needs no whole pass, and the pins' hash lacked the table. An existing script caught it; no random history migrated the root.
+- **A separated row missed its return** to a scope when a deletion superseded its late transfer. The router looked only for the scopes that held it, where the old marks went to all. `VerifyIndex` found this in 1 of about 1,100 histories of `TestRandomHistories`.
+  Other cases that used to mark every scope are the likeliest place for a further miss.
 - **Every write without a commit invalidated the copies,** the log's own maintenance included. Only merge jobs do now.
 - **The state had the tips of all 3,100 nodes,** and a connected laptop makes its server write it once a second. It now has those of the scope's nodes.
 - **"Collection changes no decision" is not quite true,** which `VerifyIndex` showed in 6 of 370 histories. If a table has lacked its owner key, a former parent's fingerprint has the clock of its deletion, which collection replaces by a checksum.
@@ -93,6 +100,7 @@ copied rows, a key update of format 3, and more than 32 deletions in one call ke
 
 ## Not done
 
+- In seed 2009 of `TestRandomHistories`, the index and the records are right, but the laptop's `delete` conflict of a moved row has its present key, and `ScanConflicts` expects none. It is not traced.
 - A changed or dropped column makes each scope decide that whole table, although only records with concurrent versions can differ.
 - The filter has 16 to 32 bytes for each held record, and a start reads all entries. Only parents' keys would be needed if the fold also reported each record's previous reference.
 - A first build and a whole copy are not streamed.
