@@ -95,7 +95,8 @@ On the real fleet a referral waited 111 s at the median, and we expected to need
 
 | Simulated return; referral's median/90%/longest, s | Referral | Last server over the bound | Worst duplicates |
 |---|---|---|---|
-| 100 servers, 60 laptops, 10 Mbit/s: new | 2.9/4.9/7.7 | 1.20 | 0 |
+| 100 servers, 60 laptops, 10 Mbit/s: old, with reports | 1.8/3.9/6.2 | 1.29 | 9.9% |
+| New | 2.9/4.9/7.7 | 1.20 | 0 |
 | 40 servers, 100 laptops: old, without reports | 1.6/5.0/21 | 1.25 | 14% |
 | 24 servers at 1.8, 2 and 2.2 Mbit/s, 48 laptops, 260 s: old, with reports | 1.8/22/82 | 1.30 | 2.2% |
 | New | 2.8/22/56 | 1.21 | 0 |
@@ -107,7 +108,9 @@ would remove the tail, and that would delay everybody's data by the slowest clin
 
 With 20 real servers at 2 Mbit/s and 9 laptops, the return took 49.6 s before and 47.5 s now, against a bound of 40.4. The referral's median **rose** from 1.8 to 3.0 s, probably because rounds are longer while blocks fill the queues.
 
-**The 111 s were not reproduced.** Our best explanation is the flood of reports, and servers that were limited by CPU time, but only the run on many machines can tell.
+A simulation of all 300 laptops, at 20 servers, was stopped after 13 CPU minutes and 30 GB, because each laptop buffers the whole return.
+
+**The 111 s were not reproduced.** The flood of reports and servers that were limited by CPU time remain suspects, but only the run on many machines can tell.
 
 ## Open
 
