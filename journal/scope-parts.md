@@ -8,7 +8,7 @@ ran one after another, and the whole sync took 55 to 58 s. The limit is 11 to 14
 Laptops shared a download only if they asked within 10 s, for one view. With one laptop every 2 s, nearly each return caused another encoding: 5,700,000 records, 226 CPU s, and a median sync of 12.3 s.
 The server also kept a whole file for each member for a day: 12 joins of 1.1 MB left 13.7 MB.
 
-Figures are from `meshbench target` with 3,000,000 rows and the full-size clinic. The 32-core machine had a load of 130 to 400 from other jobs, so a time is good to a factor of about 1.5, and CPU seconds to about 20%.
+Figures are from `meshbench target` with 3,000,000 rows and the full-size clinic. The 32-core machine had a load of 25 to 400 from other jobs, so a time is good to a factor of about 1.5, and CPU seconds to about 20%.
 
 ## Options
 
@@ -62,6 +62,30 @@ That allowed downloads during a long upload. They still wait 5 s for it once: ea
 | Each process had its own sealing key | It is stored while the replicated set is constant. Storing it with each confirmation would cost a daily sync an fsync of 3,100 tips. |
 | A laptop stored a copy with an fsync for each MiB: 16 s on a busy disk | One fsync |
 
+## Results
+
+Each figure is one run whose oracle passed. The later rows also have the new index and the faster merge, so only the first step is this change's own gain.
+
+| Thirty laptops together | Load | Wait | Whole sync | Server CPU s | Server writes | A laptop's CPU s; peak |
+|---|---|---|---|---|---|---|
+| 1020813e | 190 | 11.4 s | 70.4 s | 142 | 1,771 MB | 15 to 21; 254 to 272 MB |
+| Parts, sent and installed while they are encoded | 380 | 12.2 s | 61.6 s | 117 | 643 MB | 13 to 17; 241 to 267 MB |
+| Also the new index, streamed by table | 50 to 280 | 7.5 s | 31.3 s | 67 | 669 MB | 15; 274 to 313 MB |
+| Also a smaller install, and a faster merge; no profiler | 25 | 4.8 s | **23.5 s** | **60** | 763 MB | 8 to 13; 242 to 272 MB |
+
+The limit is the wait plus 12 s. In the last run, half of the syncs had returned after 21.2 s, 90% after 22.9 and the last after 23.5; all had the same download, and 30 shared 20 cores.
+Up to the 90%, laptops computed for 70% of the time, were on the network for 3%, and waited for 27%: half before their uploads were confirmed, half afterwards. The server computed for 98%. Its cores and the laptops' are both full, so both need less work.
+
+| Other cases | 1020813e | Now |
+|---|---|---|
+| One laptop every 2 s: median and longest sync; server CPU s | 12.3 and 18.9 s; 226 | 5.6 and 8.6 s; 187, and 151 with the third row's build |
+| Of those 151 CPU s | | Compactions 39, live edits 28, encoding 15, opening exports 5 |
+| Their laptops' peak | | 220 to 305 MB; it grows with the number of parts |
+| A destroyed server: whole sync; substitute's CPU s; more bytes | 296 s; 1,036; 93% (full size) | 74 s; 115; 31%, with a stalled disk, one fsync for each MiB, and format 2 forced on an unfinalized cluster |
+| 50,000 inserts; updates, of rows with 4 kB notes: the laptop's peak | | 379 to 411; 279 MB. With the tail's bodies on disk and a smaller block cache: 264 to 292; 183 MB |
+
+The cause of the staggered case's 36 more CPU seconds is not known: that run had a timeline and no profile.
+
 ## What failed
 
 - The first version of the rule hid each row that the old refusal had matched, also one that the new base shows and whose presence the tail has rewritten. A refusal could be too wide; hiding left its children without a parent (scoped servers, seed 2000003).
@@ -75,5 +99,7 @@ That allowed downloads during a long upload. They still wait 5 s for it once: ea
 - The bytes are unchanged, 36 MB. In the encoder alone, omitting held values gave 32.0 MB, parents as ranks 29.1, and both 27.5; the floor is about 24. Both depend on what the laptop holds, which a shared part must not,
   except for ranks among the parents *in the same part*. The order of the tables now allows that.
 - The install is the limit: about 8 CPU s, of which decoding is 1.7, editing the rows 3.1, sorting and writing index changes 0.9, and constraints 1.2.
+- A laptop's peak still exceeds 256 MB. The install alone takes 151 MB in a new process; the rest is what the serving node held before.
+- An install still reads the whole tail, so its time follows that.
 - Nothing passes a download that is under way, because a base is installed whole.
 - A view that only one download has, as with staggered returns at an isolated server, builds its own row form.
