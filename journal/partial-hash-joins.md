@@ -13,3 +13,6 @@ The operator needed no change: it already evaluated the whole condition on rows 
 An equality that the planner hides from the library, such as one with arithmetic in a semi join, is no key.
 
 The search now takes 0.023 s for 5,000 rows with the inequality in either clause (one run each, through the MySQL protocol, on a busy machine). Ten scripts of `large_tables.sql` compare such joins with MariaDB.
+
+On the tables of that test (600 rows against 2,000 or 4,000), the server's CPU time for a left join with further conditions fell from 6.06 s to 0.09 s, and for `EXISTS` and `NOT EXISTS` from 0.14 and 0.19 s to 0.01 and 0.02 s
+(one run each). A correlated `IN` or `NOT IN` with an inequality did not gain: 0.8 to 5.2 s before, and 1.1 to 4.9 s now. The three scripts of that form test only 20 outer rows, because with all 600 the test timed out under the race detector.

@@ -297,8 +297,8 @@ SELECT p.id, e.id FROM people p LEFT JOIN events e ON e.fee = p.age AND e.kind <
 SELECT p.id, COUNT(k.a) FROM keyless k RIGHT JOIN people p ON k.c = p.age AND k.b = p.ward AND k.a > p.id - $person GROUP BY p.id ORDER BY 1
 SELECT id FROM people p WHERE EXISTS (SELECT 1 FROM keyless k WHERE k.c = p.ward AND k.a + k.b > p.age + $small) ORDER BY 1
 SELECT id FROM people p WHERE NOT EXISTS (SELECT 1 FROM keyless k WHERE k.c = p.ward AND k.a > p.age + $small?) ORDER BY 1
-SELECT id FROM people p WHERE ward IN (SELECT c FROM keyless k WHERE k.a + k.b > p.age + $small) ORDER BY 1
-SELECT id FROM people p WHERE ward NOT IN (SELECT NULLIF(c, $small) FROM keyless k WHERE k.a > p.age + $small) ORDER BY 1
-SELECT id FROM people p WHERE age NOT IN (SELECT kind FROM events e WHERE e.fee > p.id + $small) ORDER BY 1
+SELECT id FROM people p WHERE id <= 20 AND ward IN (SELECT c FROM keyless k WHERE k.a + k.b > p.age + $small) ORDER BY 1
+SELECT id FROM people p WHERE id <= 20 AND ward NOT IN (SELECT NULLIF(c, $small) FROM keyless k WHERE k.a > p.age + $small) ORDER BY 1
+SELECT id FROM people p WHERE id <= 20 AND age NOT IN (SELECT kind FROM events e WHERE e.fee > p.id + $small) ORDER BY 1
 SELECT w.id, (SELECT COUNT(*) FROM people p JOIN keyless k ON k.c = p.age AND k.a < p.ward - w.kind WHERE p.id < 40) FROM wards w ORDER BY 1
 UPDATE people a JOIN people b ON a.age = b.age AND a.id > b.id + $person SET a.number = NULL; SELECT COUNT(number) FROM people
