@@ -46,6 +46,13 @@ their entry; [Performance](../docs/reference/performance.md) has the current one
 - [Simulating scoped fleets](scope-simulator.md)
 - [Lazy values in SQL](lazy-values.md)
 - [Sending lazy values](value-sync.md)
+- [Syncing with the previous release](rolling-upgrades.md)
+- [Looking at, restoring and detaching a backup](rehearsals.md)
+- [Flow control in a mesh of full servers](mesh-flow-control.md)
+- [A scope's download as shared parts](scope-parts.md)
+- [Routing each write once for all scopes](scope-router.md)
+- [One wrong clock ordered everybody's writes](wrong-clocks.md)
+- [Undo records beside old cells](undo-records.md)
 
 ## Storage
 
@@ -71,6 +78,9 @@ their entry; [Performance](../docs/reference/performance.md) has the current one
 - [An idle laptop's memory](idle-memory.md)
 - [Large values without a policy](large-values.md)
 - [Encryption at rest](encryption-at-rest.md)
+- [A filter of absent keys, and a working set of served rows](lookup-caches.md)
+- [Merges that starve compactions](deep-l0.md)
+- [What a collection costs, and whom it delays](collection-cost.md)
 
 ## Speed
 
@@ -95,6 +105,10 @@ their entry; [Performance](../docs/reference/performance.md) has the current one
 - [SQL speed beside MariaDB](sql-speed.md)
 - [Reusing plans](plan-cache.md)
 - [SQL: the cost per row, and plans that read too much](sql-row-cost.md)
+- [Where the main job's time goes at `1020813e`](main-job-at-format-5.md)
+- [The server's side of the wait](server-wait.md)
+- [The review list was most of a revert's time](review-list-cost.md)
+- [Scanning rows that are updated often](scan-of-hot-rows.md)
 
 ## SQL
 
@@ -115,6 +129,10 @@ their entry; [Performance](../docs/reference/performance.md) has the current one
 - [The SQL of existing applications](application-sql.md)
 - [Views as security barriers](view-security-barrier.md)
 - [Real applications on two nodes](real-applications.md)
+- [Writes on a scoped node: one rule for the table, one for the statement](scoped-write-rule.md)
+- [A drop states its cutoff](drop-cutoff.md)
+- [Computed values are decided from the column and the cell](computed-value-rule.md)
+- [Hash joins with further conditions](partial-hash-joins.md)
 
 ## Interfaces
 
@@ -124,6 +142,7 @@ their entry; [Performance](../docs/reference/performance.md) has the current one
 - [The web console](web-console.md)
 - [Related rows and preview details](related-rows.md)
 - [Who may use a branch, and what SQL on it may change](branch-access.md)
+- [Rows that have had one key](row-ids-in-the-console.md)
 
 ## Verification
 
@@ -145,6 +164,7 @@ their entry; [Performance](../docs/reference/performance.md) has the current one
 - [Leads from audits and testers](reported-leads.md)
 - [Code audit: libraries, credentials and caveats](code-audit.md)
 - [Library hooks, one lexer and the golden corpus](library-hooks.md)
+- [The time of the CI](ci-time.md)
 
 ## Bugs
 
