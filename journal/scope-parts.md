@@ -89,6 +89,7 @@ The cause of the staggered case's 36 more CPU seconds is not known: that run had
 ## What failed
 
 - The first version of the rule hid each row that the old refusal had matched, also one that the new base shows and whose presence the tail has rewritten. A refusal could be too wide; hiding left its children without a parent (scoped servers, seed 2000003).
+  Exempting only the shown rows was too narrow: a revert of a deletion that the base holds was hidden on its author, and shown on a node that got it after the base (seed 7101). Now no row is hidden whose presence the base holds.
 - An empty but non-nil list of verdicts encodes differently from none. `verify` found the stale index entries.
 - `ClaimResources` alone did not lower the laptop's peak in a live run. The pending index changes did: 186 MB offline with 37 MiB of them, 151 with 14, and 150 with 7, at equal CPU time.
 - Trusting the verdicts for changed *parents* too would save another 0.8 CPU s, and is wrong: the old tail can have closed the conflict of a child that the download does not have.

@@ -232,7 +232,10 @@ func (i *interval) replaceRecord(updater *derive.RowUpdater, key []byte, receive
 		if len(operations) == 0 {
 			return nil
 		}
-		baseGenerations := listShownGenerations(record)
+		var baseGenerations []uint32
+		for _, version := range record.GetPresence() {
+			baseGenerations = append(baseGenerations, version.Generation)
+		}
 		var operation commit.Operation
 		for _, replayed := range operations {
 			encoded, err := i.tailIndex.readOperation(replayed)
@@ -249,15 +252,6 @@ func (i *interval) replaceRecord(updater *derive.RowUpdater, key []byte, receive
 		}
 		return i.hideEvictedRows(record, baseGenerations)
 	})
-}
-
-func listShownGenerations(record *merge.Record) (generations []uint32) {
-	for row := range record.IterateRows() {
-		if row.IsShown() && !row.HasVerdict(merge.VerdictOutside) {
-			generations = append(generations, row.GetGeneration())
-		}
-	}
-	return generations
 }
 
 // hideInsertedRows hides each row of record that the tail, which is of the former scope, has inserted or returned. A later commit could copy its values.
@@ -291,7 +285,7 @@ func (i *interval) addArrivals(held, received *merge.Record) {
 
 // hideEvictedRows hides each row of record, the result of replaceRecord, that only the tail makes live, unless the tail has inserted it and the node
 // showed it. Such a row has lost its deletion, or the values of its insert. The download whose base has those commits decides it again.
-// baseGenerations has the rows that the base shows by itself.
+// baseGenerations has the rows whose presence the base holds. They are as on a node that receives the tail after the base.
 func (i *interval) hideEvictedRows(record *merge.Record, baseGenerations []uint32) error {
 	var verdicts []merge.Verdict
 	state := i.view.GetState()

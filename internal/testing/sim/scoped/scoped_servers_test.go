@@ -45,7 +45,7 @@ func decodeClinicOptions(seed uint64, requiresClinicSync bool) clinicOptions {
 }
 
 func TestPromisesHoldWithScopedServers(t *testing.T) {
-	runFewSeeds(t, []uint64{1, 1_000_002, 2_000_003, 3_000_004}, func(t *testing.T, seed uint64) { runClinicHistory(t, seed, decodeClinicOptions(seed, false)) })
+	runFewSeeds(t, []uint64{1, 7101, 1_000_002, 2_000_003, 3_000_004}, func(t *testing.T, seed uint64) { runClinicHistory(t, seed, decodeClinicOptions(seed, false)) })
 }
 
 func TestClinicSyncSucceeds(t *testing.T) {
