@@ -37,7 +37,7 @@ func (c *rowFormCache) clear() {
 
 // openRowForm returns the chunks of the row form of plan.
 func (c *rowFormCache) openRowForm(ctx context.Context, plan *sealPlan, download *scopesync.Download) (snapshot.ChunkSource, error) {
-	key := fmt.Sprint(download.GetView().GetCommitSet(), download.GetContent().ListPartNames(), plan.required.Append(nil))
+	key := fmt.Sprintf("%v %q %x", download.GetView().GetCommitSet(), download.GetContent().ListPartNames(), plan.required.Append(nil))
 	c.mutex.Lock()
 	index := slices.IndexFunc(c.forms, func(form *cachedRowForm) bool { return form.key == key })
 	if index < 0 {
