@@ -49,6 +49,11 @@ That is 30,000 CPU s, or 16 minutes of 32 cores, so the limit had become the amo
 and the scoped fleets therefore lost the detector too, which removes over 4,200 CPU s and most of the largest processes. The next largest are `test/e2e` and `test/mysql`, whose nodes
 have the detector, and the damage and power-loss tests of `sim` and `branch`, at 330 to 560 CPU s each.
 
+## The second run
+
+It took about 19.5 minutes and 25,500 CPU s, which misses the goal. `test/mysql` and `test/platforms` ended last, after 1,052 and 1,027 s, and `test/e2e` after 723. The load average had fallen to 7 by then,
+so the tail is those two packages' serial work, which had shared the cores with the shards until then. Their tests were not timed one by one. `test/platforms` builds its two binaries one after the other, inside its test.
+
 ## Rejected
 
 - **A nightly tier.** A regression would be found a day after its change.
