@@ -9,5 +9,6 @@
 | The revert of a revert returns a row, and makes the shown row's claim pending again. | The same, and then two pending claims of one commit ranked by row ID. | The shown row's claim is then written as `derived`. |
 
 Both rules change only new commits. The first at first also applied to another spelling of the same key, and changed what `key_spellings` shows. No row moves there, so it now compares the keys.
+It also ran before `markMergedArrivals`, and so took the branch's own key update that format 3 had merged for an unseen insert.
 
 **Test.** The scenario `held_keys`.

@@ -41,8 +41,8 @@ func (p *Planner) MergeBranch(change *BranchChange) {
 			return !isDecided && hasOrigin(earlier, deletion.GetOrigin())
 		})
 		p.mergeRow(&row)
-		p.keepKeyOfUnseenInsert()
 		p.markMergedArrivals(change.State)
+		p.keepKeyOfUnseenInsert()
 		p.alignGroupWrites()
 	}
 	p.keepMovedRowsShown()
