@@ -172,7 +172,7 @@ func Start(options Options) (*Network, error) {
 	n.lifetime, n.stop = context.WithCancel(context.Background())
 	n.startValueExchange(members)
 	n.WithdrawEndedConfirmations()
-	n.timer = time.AfterFunc(time.Hour, func() { n.step(func(time.Duration) { n.deadline = 0 }) })
+	n.timer = time.AfterFunc(time.Hour, n.handleTimer)
 	n.step(func(time.Duration) {
 		n.setMembershipLocked(members)
 		n.updateClockOffsetLocked()
@@ -212,10 +212,23 @@ func (n *Network) Close() (err error) {
 	return errors.Join(err, n.saveState(), n.saveReports())
 }
 
+// handleTimer does nothing after Close, which does not wait for a timer that has fired, and after which the store can be closed.
+func (n *Network) handleTimer() {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if !n.isClosed {
+		n.stepLocked(func(time.Duration) { n.deadline = 0 })
+	}
+}
+
 // step passes inputs to the machine, and carries out its output.
 func (n *Network) step(giveInputs func(now time.Duration)) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
+	n.stepLocked(giveInputs)
+}
+
+func (n *Network) stepLocked(giveInputs func(now time.Duration)) {
 	now := time.Since(n.startedAt)
 	n.recordWallTimeLocked(now)
 	giveInputs(now)
