@@ -106,6 +106,7 @@ their entry; [Performance](../docs/reference/performance.md) has the current one
 - [Reusing plans](plan-cache.md)
 - [SQL: the cost per row, and plans that read too much](sql-row-cost.md)
 - [Where the main job's time goes at `1020813e`](main-job-at-format-5.md)
+- [Where the main job's time goes at `a0cd4354`](main-job-at-format-6.md)
 - [The server's side of the wait](server-wait.md)
 - [The review list was most of a revert's time](review-list-cost.md)
 - [Scanning rows that are updated often](scan-of-hot-rows.md)
