@@ -31,6 +31,18 @@ The cost is that an unmodified migration stops at its first drop, and that a wri
 - **A failed `SET` restores the variable's text,** which evaluates `'now'` again. The resolved state is saved and restored beside it.
 - **A moved foreign key** used the copy's recorded snapshot to distrust a parent that took a used key later. It now uses the creation of the new parent's table, and the cutoff if one is set. A test with a copy through a temporary table that was older than the new table showed that the creation alone is not enough.
 
+## What a tester found
+
+A tester, a model, found five ways in which a drop still discarded a write without a conflict. Each makes the cutoff later than the copy.
+
+| Case | State |
+|---|---|
+| The hour after a refusal was kept in memory, so a restart, and each command on a stopped node, accepted `'now'`. | Fixed: the time is a local key. |
+| `'now'` was the node's state, while the copy read the older snapshot of an open transaction. | Fixed: it is that snapshot. |
+| The refusal advised "a new branch". One that is created after the copy is the refused `'now'` by another name. | Open. The error now says that the copy must run there too, which prevents nothing. Refusing such a branch would also refuse a migration that starts over on it. |
+| The variable reads as the text `'now'`, so saving and restoring it moves the cutoff. | Open. It should read as the time that it names. |
+| On a branch, every commit of the branch counts as the dropping connection's own. | Open. `RecordOwnCommit` must record commits to branches. |
+
 ## What stays
 
 Node-local tables keep a record of a copying statement. Their rows on other nodes are in no commit, so no cutoff can list them, and listing them at every drop would make each cache a conflict.

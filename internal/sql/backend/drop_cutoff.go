@@ -28,6 +28,8 @@ const DropCutoffVariable = "mesh_drop_cutoff"
 const (
 	// nowRefusalDuration is the time after a refused drop during which the cutoff cannot be 'now'.
 	nowRefusalDuration = time.Hour
+	// refusalTimeKey is the local key of the last refused drop's time. Each command on a stopped node is a new process.
+	refusalTimeKey = "sql/drop-refusal-time"
 	// listedSchemaCommitCount keeps an error within the 512 bytes that MySQL's client library shows.
 	listedSchemaCommitCount = 3
 	// maxOwnRangeCount bounds the memory of Transaction.ownCommits. A drop lists the writes of the commits before them.
@@ -43,7 +45,6 @@ type dropCutoff struct {
 // dropSettings is what the connections of a node share.
 type dropSettings struct {
 	cutoff          atomic.Pointer[dropCutoff]
-	refusalTime     atomic.Pointer[time.Time]
 	hasOtherMembers func() (bool, error)
 }
 
@@ -56,7 +57,7 @@ func (p *Provider) RequireDropCutoffs(hasOtherMembers func() (bool, error)) {
 func (t *Transaction) SetDropCutoff(ctx context.Context, point string, isGlobal bool) (err error) {
 	var cutoff *dropCutoff
 	if point != "" {
-		if cutoff, err = t.provider.findDropCutoff(ctx, point); err != nil {
+		if cutoff, err = t.findDropCutoff(ctx, point); err != nil {
 			return err
 		}
 	}
@@ -81,17 +82,36 @@ func (t *Transaction) SaveDropCutoffs(setsGlobal bool) (restore func()) {
 // ResetDropCutoff forgets the connection's cutoff and its commits.
 func (t *Transaction) ResetDropCutoff() { t.dropCutoff, t.ownCommits = nil, nil }
 
-func (p *Provider) findDropCutoff(ctx context.Context, point string) (*dropCutoff, error) {
-	view, err := p.store.AcquireCompleteView(ctx)
+// wasDropRefusedRecently reports whether the node has refused a drop within nowRefusalDuration.
+func (p *Provider) wasDropRefusedRecently() (bool, error) {
+	encoded, err := p.store.GetLocal(refusalTimeKey)
+	if encoded == nil {
+		return false, err
+	}
+	var refusalTime time.Time
+	err = refusalTime.UnmarshalText(encoded)
+	return p.store.GetOptions().Now().Sub(refusalTime) < nowRefusalDuration, err
+}
+
+func (t *Transaction) findDropCutoff(ctx context.Context, point string) (*dropCutoff, error) {
+	view, err := t.provider.store.AcquireCompleteView(ctx)
 	if err != nil {
 		return nil, err
 	}
 	defer view.Release()
 	if strings.EqualFold(point, "now") {
-		if refusalTime := p.drops.refusalTime.Load(); refusalTime != nil && p.store.GetOptions().Now().Sub(*refusalTime) < nowRefusalDuration {
+		if wasRefused, err := t.provider.wasDropRefusedRecently(); err != nil {
+			return nil, err
+		} else if wasRefused {
 			return nil, newCutoffError(view, "%s cannot be 'now' for an hour after a refused drop, because the migration's copy can be older", DropCutoffVariable)
 		}
-		return &dropCutoff{view.GetOrdinal(), view.SelectCommits()}, nil
+		visible := view
+		for _, opened := range t.sources {
+			if opened.branchName == "" && t.hasUsedTable { // a copy in this transaction reads its snapshot
+				visible = opened.GetView()
+			}
+		}
+		return &dropCutoff{visible.GetOrdinal(), visible.SelectCommits()}, nil
 	}
 	ordinal, err := history.FindState(view, point)
 	if err != nil {
@@ -172,8 +192,10 @@ func (p *Provider) refuseDrop(target *source, table *schema.Table) error {
 	if err := target.GetView().ScanRows(table.ID, func([]byte, *merge.Record) error { return errHasRecord }); !errors.Is(err, errHasRecord) {
 		return err
 	}
-	p.drops.refusalTime.Store(new(p.store.GetOptions().Now()))
+	if err := p.store.SetLocal(refusalTimeKey, []byte(p.store.GetOptions().Now().Format(time.RFC3339Nano)), true); err != nil {
+		return err
+	}
 	view := p.store.AcquireView()
 	defer view.Release()
-	return newCutoffError(view, "dropping data of table %s needs a new branch or %s", table.Name, DropCutoffVariable)
+	return newCutoffError(view, "dropping data of table %s needs %s, unless the copy runs on a new branch too", table.Name, DropCutoffVariable)
 }
