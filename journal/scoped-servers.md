@@ -30,6 +30,9 @@ Histories of 250 steps, on the protocol of 1020813e.
 So the relay is already safe, and the work is availability and cost. The design gives most of its words to the install and the livelock, but **comparing two bases is what fails
 in nearly every history.** A cursor orders only the bases of one full server, and a scoped node has no graph of the fleet with which to compare heads. Seeds 1000001 and 2000001 are pinned.
 
+The refusal of the install has since been removed ([shared parts](scope-parts.md)). These histories found two faults in that change: seed 2000003 showed a row without its parent, and
+in seed 7101 a laptop and its scoped server with equal base and tail listed different conflicts. Both are fixed, and run by default.
+
 ## What that means for the design
 
 These follow from reading and from the table. None is built or measured.

@@ -209,6 +209,8 @@ func (t declaredTable) Truncate(ctx *sql.Context) (int, error) {
 	source, err := getTransaction(ctx).openForWrite(ctx, t.branchName)
 	if err != nil {
 		return 0, err
+	} else if err := getTransaction(ctx).provider.checkRowsChangeable(source, t.definition); err != nil {
+		return 0, err
 	}
 	rows, err := source.Scan(t.definition, t.definition.Primary, store.KeyRange{})
 	if err != nil {

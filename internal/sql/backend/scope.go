@@ -298,14 +298,28 @@ func (w rowWriter) checkWriteRights(table *schema.Table, before, after []value.V
 	}
 	switch rule := held.ByTable[table.ID]; {
 	case rule == nil:
-	case rule.Kind == scope.KindShared && before != nil && !rule.IsWritable:
-		return view.CheckFullNode(fmt.Sprintf("updating or deleting a row of the shared table %s, whose rule is not shared_writable,", table.Name))
+	case rule.Kind == scope.KindShared && before != nil:
+		return t.provider.checkRowsChangeable(w.source, table)
 	case rule.Kind == scope.KindOwned && (!w.checksForeignKeys || !rule.IsEnforced()): // otherwise checkParents does
 		if owner := cascade.EncodeReference(rule.OwnerKey, after); owner != "" && owner != cascade.EncodeReference(rule.OwnerKey, before) {
 			if isKnown, err := w.source.knowsEntry(rule.Parent.Table, rule.Parent.Table.Primary, []byte(owner)); !isKnown {
 				return cmp.Or(err, view.CheckFullNode(fmt.Sprintf("a row of table %s whose owner in table %s is outside the scope", table.Name, rule.Parent.Table.Name)))
 			}
 		}
+	}
+	return nil
+}
+
+// checkRowsChangeable refuses a scoped node's update or deletion in table, if that is shared and not shared_writable.
+func (p *Provider) checkRowsChangeable(target *source, table *schema.Table) error {
+	if !p.isScoped || table.IsLocal || isTemporary(target.branchName) {
+		return nil
+	}
+	held, err := p.loadHeldScope(target.GetView())
+	if err != nil {
+		return err
+	} else if rule := held.ByTable[table.ID]; rule != nil && rule.Kind == scope.KindShared && !rule.IsWritable {
+		return target.GetView().CheckFullNode(fmt.Sprintf("updating or deleting a row of the shared table %s, whose rule is not shared_writable,", table.Name))
 	}
 	return nil
 }
